@@ -9,7 +9,7 @@
 **Fix.** The catalog keeps the latest purged keys, which were never secret. A RECOVER compares them with each shard's last purge, and the controller repeats those
 that the row's own shard has missed. A purge skips a snapshot from before a recovery that the shard lacks.
 
-**Cost.** Up to 128 KiB per table in the catalog and in backups. A write of such a key to a shard at risk, while `recover` is still running, is purged too.
+**Cost.** Up to 128 KiB per table in the catalog and in backups. Writes to promoted shards, loads and passes wait until the last [repetition](repeated-purge-deletes-new-row.md).
 If the controller has missed the purge as well, no survivor knows the key, so the command can only say so.
 
 **Test.** `MissedChangeRecoveryTest.missedPurgesAreRepeatedAlthoughASnapshotIsMissing`.

@@ -36,7 +36,10 @@ final class OperationTransitions {
   static Catalog openOperation(
       Catalog catalog, TableRecord table, OperationRecord.Builder operation) {
     catalog.checkUnlocked(table);
-    if (table.getRecoveryVersion() > 0
+    // A repeated purge would delete the row that another operation has written under its key.
+    boolean precedesPurge =
+        table.getMissedPurgesCount() > 0 && operation.getKind() != OperationKind.PURGE;
+    if ((table.getRecoveryVersion() > 0 || precedesPurge)
         && !OperationHandler.of(operation.build()).acceptsLaggingShards()) {
       throw new FdRepairException(
           ErrorCode.TABLE_LOCKED,

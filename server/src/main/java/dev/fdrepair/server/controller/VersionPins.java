@@ -53,6 +53,7 @@ public final class VersionPins {
     boolean areAllPinsKnown = nanoClock.getAsLong() - startNanos >= LEASE_NANOS;
     return Retention.newBuilder()
         .setSequence(catalog.state().getPosition())
+        .setIsRecovered(table.getRecoveryVersion() == 0 && table.getMissedPurgesCount() == 0)
         .addAllIndexedColumns(IndexedColumns.listColumns(table))
         .addAllGlobalIndexes(GlobalIndexes.listKeys(table.getTable()))
         .setOldestVersion(areAllPinsKnown ? table.getTable().getVersion() : 0)

@@ -21,6 +21,9 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
   /** Lets the other shards' promotions arrive, and a drop take the lock between two attempts. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
+  /** It is short, because the promoted shards refuse writes until the last purge. */
+  private static final Duration PURGE_DELAY = Duration.ofMillis(20);
+
   /** The leader task. */
   public void recoverTables(Leadership leadership) {
     while (true) {
@@ -29,7 +32,10 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
           .await(
               controller.awaitCatalog(
                   catalog -> !listDueTables(catalog).isEmpty(), CATALOG_WAIT_TIMEOUT));
-      leadership.getCancellation().sleep(START_DELAY);
+      boolean needsRecovery =
+          listDueTables(controller.getLocalCatalog()).stream()
+              .anyMatch(table -> table.getRecoveryVersion() > 0);
+      leadership.getCancellation().sleep(needsRecovery ? START_DELAY : PURGE_DELAY);
       for (TableRecord table : listDueTables(controller.getLocalCatalog())) {
         if (table.getRecoveryVersion() > 0) {
           leadership

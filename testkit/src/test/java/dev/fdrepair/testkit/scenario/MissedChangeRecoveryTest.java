@@ -159,6 +159,36 @@ class MissedChangeRecoveryTest {
   }
 
   @Test
+  void repeatedPurgeDeletesNoRowThatWasWrittenDuringTheRecovery() {
+    List<Key> keys = IntStream.range(0, 12).mapToObj(row -> Key.of(Integer.toString(row))).toList();
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    Table table = fixture.cluster.connectClient(process).openTable(TABLE).withTimeout(TIMEOUT);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+
+    recoverShards(() -> {
+      keys.forEach(key -> fixture.admin.purgeRow(TABLE, key.values()));
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestDelays(method -> Duration.ofMillis(method.equals("shard.split") ? 300 : 0));
+      fixture.runOnNextRequest(
+          "recovery.readLogs",
+          () ->
+              keys.forEach(key ->
+                  writes.add(
+                      process
+                          .getScheduler()
+                          .startTask(
+                              "write",
+                              Executors.callable(() -> table.put(key, Map.of("city", "new")))))));
+    });
+    writes.forEach(fixture.client.getEnvironment().scheduler()::await);
+
+    assertThat(fixture.client.openTable(TABLE).count(Filter.equalTo("city", "new")))
+        .isEqualTo(keys.size());
+  }
+
+  @Test
   void globalIndexFindsTheValuesThatHaveComeBack() {
     fixture.admin.createIndex(TABLE, "city", "by_city");
     Table table = fixture.client.openTable(TABLE);

@@ -205,10 +205,17 @@ public final class OperationParticipant {
    * a RECOVER.
    */
   void recordPromotion() {
-    latest = latest.toBuilder().setAwaitsRecovery(true).build();
+    latest = latest.toBuilder().setAwaitsRecovery(true).setRefusesWrites(true).build();
   }
 
   void applyRetention(Retention retention) {
+    // A retention from before the RECOVER knows nothing of the promotion.
+    if (latest.getRefusesWrites()
+        && retention.getIsRecovered()
+        && !latest.getAwaitsRecovery()
+        && retention.getSequence() >= latest.getRecoveryOperationId()) {
+      latest = latest.toBuilder().clearRefusesWrites().build();
+    }
     retained.applyRetention(
         retention, isOperationOpen() ? latest.getOperation().getSourceOperationId() : NO_OPERATION);
   }
@@ -265,6 +272,7 @@ public final class OperationParticipant {
             .setCommittedColumnCount(operation.getCommittedColumnCount())
             .setTimeOffsetMillis(operation.getTimeOffsetMillis())
             .setTableName(operation.getTableName())
+            .setRefusesWrites(latest.getRefusesWrites())
             .setRecoveryOperationId(operation.getRecoveryOperationId())
             .build();
     if (hasOwnPatch(operation)) {

@@ -45,8 +45,8 @@ record WriteExecutor(
     if (table == null) {
       return ShardState.rejectMissingTable(request.getTableId());
     }
-    if (table.participant().getLatest().getAwaitsRecovery()) {
-      // The recovery may discard the rows, if the shard has missed a drop or a split.
+    if (table.participant().getLatest().getRefusesWrites()) {
+      // The recovery may discard the rows, if the shard has missed a drop, a split or a purge.
       return ShardTable.AWAITS_RECOVERY;
     }
     Optional<OperationAttempt> inDoubt =
