@@ -14,6 +14,11 @@
       <groupId>dev.fdrepair</groupId>
       <artifactId>fdrepair-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fdrepair</groupId>
+      <artifactId>fdrepair-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -8,6 +8,6 @@
 
 **Fix.** `RecordChanges` links the cells of one write, and they get one verdict. A revision and a restored spelling are plausible edits. A value that clients have cleared is a stale copy if a load repeats it.
 
-**Cost.** A real typo beside a real change spreads with it. On `billing`, 15.9% of the mistakes spread instead of 15.6%, and 0.34% of the correct edits are overwritten instead of 0.44%.
+**Cost.** A real typo beside a real change spread with it, until [the link was narrowed](typo-spreads-beside-change.md). On `billing`, 15.9% of the mistakes spread instead of 15.6%, and 0.34% of the correct edits are overwritten instead of 0.44%.
 
 **Test.** `CustomerInvariantTest.laterPassKeepsEditsAndEntities`, and `ValueSimilarityTest.newNumberIsARevisionBesideWordsButNotInACode`.

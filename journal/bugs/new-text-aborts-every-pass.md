@@ -6,8 +6,7 @@
 
 **Cause.** Nothing tells that text from `Keine Angabe`, and the only answer to the doubt was an abort.
 
-**Fix.** Such a text is doubtful: it neither spreads nor is replaced, so its rows are detached and reach the review. `merge` and protected keys cannot detach, and still abort.
+**Open.** A first fix detached the rows of such a text instead of aborting. That [erased correct ids](new-common-value-erases-ids.md), which is worse, so it was undone.
+A fix needs a pass that can withhold a group of an exact rule, which the promise of a consistent snapshot excludes.
 
-**Cost.** One more round under `prefer latest`, from cluster version 9. The rows lose their keys until someone reviews them.
-
-**Test.** `ValueFormInvariantTest.newTextThatWouldReplaceUnrelatedValuesDoesNotSpread`, which replaces the test of the abort and keeps it for `merge`.
+**Test.** `ValueFormInvariantTest.newTextOfFourKeysDoesNotAbortThePass`, which is expected to fail.

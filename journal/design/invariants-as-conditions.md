@@ -5,7 +5,7 @@ outweighed it. Independent tests of 0.3.0 showed this with 20 small tables.
 
 **Decision.** A candidate that breaks an invariant is not generated, and a value that must lose is ranked below all evidence. The costs choose among the rest.
 Larger constants were not tried: a directive costs 10^7, so no constant holds both with and without one. The conditions use what a worker already has, so the votes'
-messages are unchanged. Only the two new rounds under `prefer latest` wait for cluster version 9.
+messages are unchanged. Only the new round under `prefer latest` waits for cluster version 9.
 
 ## Scores
 
@@ -49,13 +49,16 @@ overloaded, so it excludes only a large slowdown.
 | Any shared identifier makes one entity | Most housemates with a mistyped id merged | A household's key, its dependents and one more identifier do not count |
 | Every revision is a plausible edit | One edited digit of a number plate overwrote 264 rows of `rental`. My first guess, the test for an address, was wrong | Not in an alphanumeric code. This used the held-out workload to find a bug |
 | Link the cells of any load without an insert time | Flights 0.776, because its only load has the time 0 | The write must be later than every insert |
+| Link all cells of one write | A mistyped surname beside a new email overwrote a clear majority | A similar value must be a code that belongs with the changed column. The scores above are from before this and the next two changes |
+| Detach the rows of a newest text that may be a marker | Eight customers who became `Deceased` lost their ids | Undone |
+| Detach every newest value that may be a label | The surname `42` erased an id that six other cells confirmed | Only in a key's only dependent |
 
 ## Evidence that cannot be told apart
 
 | One case | The other | Result |
 |---|---|---|
-| Four customers move to `Rosewood Manor` | A feed writes `Keine Angabe` for four | Neither spreads nor is replaced. An exact rule cannot be withheld, so the rows are detached |
-| `One Size` among sizes, `911` among models | `k.A.` among sizes, a stray number among names | The same |
+| Four customers move to `Rosewood Manor` | A feed writes `Keine Angabe` for four | The pass aborts. An exact rule cannot be withheld, and detaching the rows erased correct ids |
+| `One Size` among sizes, `911` among models | `k.A.` among sizes, a stray number among names | The value loses and reaches the review. If it is its key's only dependent, it stays and its row is detached |
 | `Žiauliai` is a new town | `Espańa` is `España` in a wrong charset | Letters with the same accent are two spellings. Any other pair is a copy, and reaches the review |
 | Housemates whose emails differ in one digit, under a false `phone -> email` | One customer's repeated typo | Two entities, if the rules give both keys several identifiers. Under `phone -> street` alone it is a typo |
 

@@ -120,6 +120,71 @@ class CustomerInvariantTest {
     assertThat(listFailures()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "last, Dalton, Dakton, email",
+    "first, Priya, Pirya, email",
+    "birth, 1992-07-02, 1992-19-02, email",
+    "street, 51 Tonkel Ave, 51 Tonk, email",
+    "zip, 45490, 45409, email",
+    "last, Dalton, Dakton, street",
+    "street, 51 Tonkel Ave, 51 Tonk, zip"
+  })
+  void typoBesideAnotherChangeIsReverted(
+      String column, String original, String typo, String changedColumn) {
+    for (String phoneRule : List.of("phone -> street, zip", "")) {
+      customers = new CustomerTable(0, CUSTOMER_RULE, phoneRule, "zip -> city");
+      customers.addHouseholds(400, 0);
+      Map<String, String> record = with(customers.drawCustomer(), column, original);
+      List<Integer> rows = customers.addRows(4, record);
+      customers.table.runPass();
+      String change = getCell(customers.drawCustomer(), changedColumn);
+      customers.writeCells(CellOrigin.EDIT, rows.getFirst(), column, typo, changedColumn, change);
+
+      customers.table.runPass();
+
+      assertThat(rows.stream().map(row -> customers.table.getCell(row, column)))
+          .as("with the rule '%s'", phoneRule)
+          .containsOnly(original);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"phone -> street, zip", ""})
+  void similarZipOfAMoveSpreadsAndReachesTheReview(String phoneRule) {
+    customers = new CustomerTable(0, CUSTOMER_RULE, phoneRule, "zip -> city");
+    customers.addHouseholds(400, 0);
+    Map<String, String> record = customers.drawCustomer();
+    String zip = Integer.toString(Integer.parseInt(getCell(record, "zip")) ^ 1);
+    String street = customers.drawStreet();
+    for (int index = 0; index < 20; index++) {
+      customers.addRows(
+          2, with(customers.drawCustomer(), "zip", zip, "city", getCell(record, "city")));
+    }
+    List<Integer> rows = customers.addRows(3, record);
+    expect("a move spreads", rows, List.of("street", "zip"), Map.of("street", street, "zip", zip));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.EDIT, rows.getFirst(), "street", street, "zip", zip);
+
+    assertThat(customers.table.runPass()).anyMatch(decision -> decision.confidence() < 0.9);
+    assertThat(listFailures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"42", "1234"})
+  void newestNumberInANameIsRevertedAndReachesTheReview(String number) {
+    createTable(0, "");
+    customers.table.setRules(CUSTOMER_RULE, "prefer latest day for last");
+    Map<String, String> record = customers.drawCustomer();
+    List<Integer> rows = customers.addRows(3, record);
+    expect("one dependent erases no key", rows, List.of("customer", "last"), record);
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "last", number, "day", NEWEST_DAY);
+
+    assertThat(customers.table.runPass()).anyMatch(decision -> decision.confidence() <= 0.5);
+    assertThat(listFailures()).isEmpty();
+  }
+
   @Test
   void clearPluralityKeepsItsKeyAgainstSeveralRepeatedErrors() {
     customers = new CustomerTable(0, "customer -> street");

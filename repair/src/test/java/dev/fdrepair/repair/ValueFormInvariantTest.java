@@ -1,5 +1,6 @@
 package dev.fdrepair.repair;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +10,6 @@ import dev.fdrepair.repair.pass.RepairPass;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -189,6 +189,7 @@ class ValueFormInvariantTest {
     // The column, the newest text, the groups in which it is the newest, their different older
     // values, the groups that already agree on it, and the breaches.
     "city, Keine Angabe, 12, 12, 0, 1",
+    "city, Deceased, 8, 8, 0, 1",
     "city, Newtown, 12, 3, 0, 0",
     "city, Newtown, 12, 12, 4, 0",
     "street, Keine Angabe, 4, 4, 0, 1",
@@ -218,15 +219,7 @@ class ValueFormInvariantTest {
       }
       IntStream.range(0, agreeingGroupCount).forEach(_ -> addGroup(table, newest, 4, "", 0));
       var options = new RepairOptions(policy, 0.1, 1);
-      if (policy == RepairPolicy.GUARDED) {
-        List<String> labels = List.copyOf(listLabels(table, rows));
-        assertThat(table.runJob(context -> RepairPass.runFullPass(context, options)))
-            .allMatch(result -> result.limitBreaches().isEmpty());
-        table.runPass(options);
-        assertThat(listLabels(table, rows))
-            .isEqualTo(expectedCount == 0 ? Collections.nCopies(rows.size(), newest) : labels);
-        continue;
-      }
+      List<String> keys = listKeys(table, rows);
 
       assertThat(table.runJob(context -> RepairPass.runFullPass(context, options)))
           .allSatisfy(result ->
@@ -234,7 +227,27 @@ class ValueFormInvariantTest {
                   .hasSize(expectedCount)
                   .allMatch(message ->
                       message.contains(groupCount + " keys") && message.contains(newest)));
+
+      // The remedy that the message names must spread the text and keep every key.
+      table.runPass(expectedCount == 0 ? options : new RepairOptions(policy, 1, 1));
+      assertThat(listLabels(table, rows)).containsOnly(newest);
+      assertThat(listKeys(table, rows)).isEqualTo(keys);
     }
+  }
+
+  @Test
+  void newTextOfFourKeysDoesNotAbortThePass() {
+    VersionedTable table = createTable("street", PREFER_LATEST);
+    for (int group = 0; group < 4; group++) {
+      var _ = addHistory(table, getColumn("street").apply(group), 1, "Rosewood Manor", 1);
+    }
+    var options = new RepairOptions(RepairPolicy.GUARDED, 0.1, 1);
+
+    List<RepairResult> results = table.runJob(context -> RepairPass.runFullPass(context, options));
+
+    expectFailure(
+        "would replace the different values of 4 keys",
+        () -> assertThat(results.getFirst().limitBreaches()).isEmpty());
   }
 
   @ParameterizedTest
@@ -246,6 +259,31 @@ class ValueFormInvariantTest {
 
     assertThat(table.runPass()).singleElement().matches(decision -> decision.confidence() < 0.9);
     assertThat(listLabels(table, rows)).isEqualTo(labels);
+  }
+
+  @Test
+  void newestNumberInTheOnlyDependentKeepsItsKey() {
+    VersionedTable table = createTable("city", PREFER_LATEST);
+    List<Integer> rows = addHistory(table, createCity(2), 2, "42", 1);
+
+    table.runPass();
+
+    expectFailure(
+        "keys after the pass",
+        () -> assertThat(listKeys(table, rows)).as("keys after the pass").doesNotContain("-"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Unknown", "N/A"})
+  void frequentCategoryThatIsAMarkerKeepsItsRows(String category) {
+    List<String> plans = List.of("None", category, "Platinum", "Gold", "Silver", "Bronze");
+    var table = new VersionedTable("plan fee", "plan -> fee");
+    table.addRows(1800, row -> "%s %d.50".formatted(plans.get(row / 300), 10 + row / 300));
+    table.addRows(category + " 99.10");
+
+    table.runPass();
+
+    assertThat(table.getRow(1800)).isEqualTo(category + " 11.50");
   }
 
   @Test
@@ -605,6 +643,10 @@ class ValueFormInvariantTest {
 
   private static List<String> listLabels(VersionedTable table, List<Integer> rows) {
     return rows.stream().map(row -> table.getCell(row, "label")).toList();
+  }
+
+  private static List<String> listKeys(VersionedTable table, List<Integer> rows) {
+    return rows.stream().map(row -> table.getCell(row, "item")).toList();
   }
 
   private static IntFunction<String> getColumn(String name) {

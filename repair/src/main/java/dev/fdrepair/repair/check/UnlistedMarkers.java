@@ -1,7 +1,5 @@
 package dev.fdrepair.repair.check;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Booleans;
 import dev.fdrepair.core.Value;
@@ -31,12 +29,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the texts with which {@code prefer latest} would replace different values, and that have
+ * Stops a pass in which {@code prefer latest} would replace different values with one text that has
  * two of the three signs of a marker: it replaces many values, it has few rows outside those
  * conflicts, and it lacks its column's usual digit. A real value that unrelated keys adopt at once
  * can have them too, so only the user can decide.
@@ -58,10 +55,6 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
   private static final Reduction<Spread> SUM =
       new Reduction<>(new RecordCodec<>(Spread::writeTo, Spread::readFrom), Spread::add);
   private static final Reduction<Spread> ANY = new Reduction<>(SUM.codec(), (first, _) -> first);
-  private static final Reduction<List<Spread>> CONCATENATION =
-      new Reduction<>(
-          SUM.codec().toListCodec(),
-          (left, right) -> Stream.concat(left.stream(), right.stream()).toList());
 
   /**
    * The groups of one rule in which {@code value} is the newest, and its rows in them.
@@ -106,39 +99,18 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
     }
   }
 
-  /**
-   * Returns the message for one such value in {@code columns} that must stop the pass, or none.
-   * Collective.
-   *
-   * @param canDetach whether the values whose rows can leave their groups become {@linkplain
-   *     WorkingTable#setDoubtfulValues doubtful} instead
-   */
-  public List<String> checkValues(List<Integer> columns, Violations violations, boolean canDetach) {
+  /** Returns the message for one such value in {@code columns}, or none. Collective. */
+  public List<String> findBreach(List<Integer> columns, Violations violations) {
     if (violations.isTableConsistent()) {
       return List.of();
     }
     List<Spread> spreads = findSpreads(columns, violations);
     List<GroupSummary> totals =
         counter.lookUpGroups(spreads.stream().map(this::createKey).toList());
-    Map<Boolean, List<Spread>> suspectsByDetachability =
+    List<Value> messages =
         IntStream.range(0, spreads.size())
             .filter(index -> isSuspect(spreads.get(index), totals.get(index).rowCount()))
-            .mapToObj(spreads::get)
-            .collect(
-                Collectors.partitioningBy(spread ->
-                    canDetach
-                        && getRule(spread).determinant().stream().anyMatch(table::isRewritable)));
-    if (canDetach) {
-      table.setDoubtfulValues(
-          CONCATENATION
-              .reduceAll(exchange, requireNonNull(suspectsByDetachability.get(true)))
-              .stream()
-              .map(spread -> new Condition(getRule(spread).dependent(), spread.value()))
-              .collect(Collectors.toSet()));
-    }
-    List<Value> messages =
-        requireNonNull(suspectsByDetachability.get(false)).stream()
-            .map(this::describeSpread)
+            .mapToObj(index -> describeSpread(spreads.get(index)))
             .sorted()
             .limit(1)
             .toList();

@@ -56,6 +56,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     for (CellRepair repair : best.repairs()) {
       odds = Math.max(odds, boundThirdValueOdds(repair));
       odds = Math.max(odds, boundDirectiveOdds(row, repair));
+      odds = Math.max(odds, boundLinkedVariantOdds(repair));
       odds = Math.max(odds, boundConsequenceOdds(row, best, repair));
       if (repair.time() != Recency.NONE
           && rules.getTable().hasUnknownTime(row.getIndex(), repair.column())) {
@@ -112,6 +113,20 @@ record Confidence(RuleIndex rules, CostFunction costs) {
             ? repair.getNewSupport().rowCount() <= repair.support().rowCount()
             : repair.time() != Recency.NONE && rules.prefersLatest(column);
     return isSelected && newValue != null && mayBeDamagedCopy(column, newValue, oldValue)
+        ? MIN_SELECTED_VARIANT_ERROR_ODDS
+        : 0;
+  }
+
+  /** A possible typo that wins together with another cell of its write may still be a typo. */
+  private static double boundLinkedVariantOdds(CellRepair repair) {
+    Violation violation = repair.conflict().violation();
+    Value oldValue = repair.oldValue();
+    Value newValue = repair.newValue();
+    return violation != null
+            && oldValue != null
+            && newValue != null
+            && violation.findLeadingChange(newValue) != null
+            && ValueSimilarity.mayBeTypo(newValue, oldValue)
         ? MIN_SELECTED_VARIANT_ERROR_ODDS
         : 0;
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -10,6 +11,7 @@ import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record RecordChanges(RuleIndex rules, ErrorModel errors) {
   /**
    * Gives each well-formed new value in the violations of one group the first violation in which
-   * its write has brought an unrelated one.
+   * its write has brought an unrelated one that explains it.
    */
   void linkChanges(List<Violation> violations) {
     for (int index = 0; violations.size() > 1 && index < violations.size(); index++) {
@@ -29,7 +31,7 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
       for (Violation.Side side : violation.getSides()) {
         Value value = side.value();
         if (value != null && isWellFormedChange(violation, side)) {
-          Violation leading = findLeadingChange(violations, side);
+          Violation leading = findLeadingChange(violations, violation, side);
           if (leading != null && leading != violation) {
             violation.setLeadingChange(value, leading);
           }
@@ -47,17 +49,53 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
         && getWriteTime(left.support()) == getWriteTime(right.support());
   }
 
-  private @Nullable Violation findLeadingChange(List<Violation> violations, Violation.Side side) {
-    for (Violation violation : violations) {
-      for (Violation.Side other : violation.getSides()) {
+  private @Nullable Violation findLeadingChange(
+      List<Violation> violations, Violation violation, Violation.Side side) {
+    for (Violation leading : violations) {
+      for (Violation.Side other : leading.getSides()) {
         if (isSameWrite(side, other)
-            && isWellFormedChange(violation, other)
-            && isUnrelated(violation, other)) {
-          return violation;
+            && isWellFormedChange(leading, other)
+            && isUnrelated(leading, other)
+            && canFollowChange(violation, side, leading.getColumn())) {
+          return leading;
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Whether a change of {@code leadingColumn} explains the value of {@code side}. A write can
+   * mistype one cell while it changes another, so a value that resembles the replaced one must be a
+   * code that belongs with that column: neighboring addresses have similar zips, but a new email
+   * explains no similar surname or date of birth.
+   */
+  private boolean canFollowChange(Violation violation, Violation.Side side, int leadingColumn) {
+    Value value = side.value();
+    Value replaced = findReplacedValue(violation, side);
+    if (value == null || replaced == null || isUnrelated(violation, side)) {
+      return true;
+    }
+    int column = violation.getColumn();
+    ValueModel values = errors.getValueModel(column);
+    if (values.getDomain().isFreeText() || ValueSimilarity.isLossyCopy(value, replaced)) {
+      return false;
+    }
+    return sharesNarrowerDeterminant(column, leadingColumn)
+        || (values.isEstablished(value)
+            && (rules.hasPath(column, leadingColumn)
+                || Arrays.equals(
+                    rules.getDeterminantsOf(column), rules.getDeterminantsOf(leadingColumn))));
+  }
+
+  /** Whether both columns depend on two determinants, of which one determines fewer columns. */
+  private boolean sharesNarrowerDeterminant(int column, int otherColumn) {
+    return Arrays.stream(rules.getDeterminantsOf(column))
+            .filter(determinant -> Ints.contains(rules.getDependents(determinant), otherColumn))
+            .map(rules::getDescendantCount)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private static long getWriteTime(Support support) {
@@ -98,12 +136,19 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   /** Whether {@code side} has replaced a real value that it does not resemble. */
   private boolean isUnrelated(Violation violation, Violation.Side side) {
     Value value = side.value();
-    Violation.Side other = violation.findConflictingSide(value);
-    Value replaced = other == null ? null : other.value();
+    Value replaced = findReplacedValue(violation, side);
     return value != null
         && replaced != null
-        && NullMarkers.isRealValue(rules.getTable(), violation.getColumn(), replaced)
         && (!ValueSimilarity.isSpellingVariant(value, replaced)
             || ValueSimilarity.isRevision(value, replaced));
+  }
+
+  /** Returns the real value with which {@code side} conflicts, or null. */
+  private @Nullable Value findReplacedValue(Violation violation, Violation.Side side) {
+    Violation.Side other = violation.findConflictingSide(side.value());
+    Value replaced = other == null ? null : other.value();
+    return NullMarkers.isRealValue(rules.getTable(), violation.getColumn(), replaced)
+        ? replaced
+        : null;
   }
 }

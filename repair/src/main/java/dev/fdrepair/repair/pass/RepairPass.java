@@ -155,12 +155,7 @@ public final class RepairPass {
     List<String> markerBreaches =
         latestColumns.isEmpty() || options.maxRewriteShare() >= 1
             ? List.of()
-            : new UnlistedMarkers(table, counter, exchange)
-                .checkValues(
-                    latestColumns,
-                    violations,
-                    options.policy() == RepairPolicy.GUARDED
-                        && options.clusterVersion().sharesDoubtfulValues());
+            : new UnlistedMarkers(table, counter, exchange).findBreach(latestColumns, violations);
     DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept(Phase.STAGE);
     var collectedResult = new AtomicReference<RepairResult>();

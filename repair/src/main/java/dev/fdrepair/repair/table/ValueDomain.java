@@ -223,6 +223,11 @@ public final class ValueDomain {
     return requiresDigit && countDigits(value) == 0 && !categories.contains(value);
   }
 
+  /** Whether {@code value} is a frequent one of the column's few values. */
+  public boolean isCategory(Value value) {
+    return categories.contains(value);
+  }
+
   /** Whether {@code value} has the length and shape that nearly all values have. */
   public boolean isFixedWidthCode(Value value) {
     return hashFormat(value) == codeFormat;

@@ -69,7 +69,6 @@ public final class WorkingTable {
 
   private Set<Condition> realKeys = new HashSet<>();
   private Set<Condition> isolatedKeys = new HashSet<>();
-  private Set<Condition> doubtfulValues = new HashSet<>();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -420,20 +419,6 @@ public final class WorkingTable {
       }
     }
     return Recency.NONE;
-  }
-
-  /**
-   * Sets the newest values that may be markers, and that this pass therefore neither spreads nor
-   * replaces.
-   */
-  public void setDoubtfulValues(Set<Condition> values) {
-    doubtfulValues = new HashSet<>(values);
-  }
-
-  public boolean isDoubtfulValue(int column, @Nullable Value value) {
-    return value != null
-        && !doubtfulValues.isEmpty()
-        && doubtfulValues.contains(new Condition(column, value));
   }
 
   /** Makes the cells of a {@code prefer latest} column that match {@code cells} count as NULL. */

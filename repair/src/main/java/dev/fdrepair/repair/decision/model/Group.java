@@ -45,14 +45,15 @@ public final class Group {
   }
 
   /**
-   * A code such as 00000 is real if it has the form of its column's codes, and many rows agree on
-   * all its dependents.
+   * A marker is a real key if it is a frequent category, such as the plan Unknown, or has the form
+   * of its column's codes, such as 00000, and many rows agree on all its dependents.
    */
-  private boolean isAmongCodes(ValueDomain domain) {
-    Value code = key.values().getFirst();
+  private boolean isConfirmedKey(ValueDomain domain) {
+    Value value = key.values().getFirst();
     return getRowCount() > 0
-        && domain.isFixedWidthCode(code)
-        && CharMatcher.inRange('0', '9').matchesAllOf(code.toString())
+        && (domain.isCategory(value)
+            || (domain.isFixedWidthCode(value)
+                && CharMatcher.inRange('0', '9').matchesAllOf(value.toString())))
         && getSummary().columns().stream()
             .allMatch(counts -> counts.topValues().isEmpty() || counts.hasClearPlurality());
   }
@@ -68,7 +69,7 @@ public final class Group {
       result =
           columns.length == 1
               && NullMarkers.isAbsent(rules.getTable(), columns[0], key.values().getFirst());
-      result = result && !isAmongCodes(rules.getTable().getDomain(columns[0]));
+      result = result && !isConfirmedKey(rules.getTable().getDomain(columns[0]));
       hasAbsentKey = result;
     }
     return result;

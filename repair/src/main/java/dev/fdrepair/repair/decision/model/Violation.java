@@ -123,21 +123,6 @@ public final class Violation {
               : 0,
           new Side(plurality, counted));
     }
-    Side doubtful = findSide(plurality);
-    if (doubtful != null && isDoubtful(plurality)) {
-      // The other values then hold their vote among themselves.
-      sides.remove(doubtful);
-      sides.add(new Side(plurality, doubtful.support().withEdits(Support.Edits.NONE)));
-    }
-  }
-
-  /**
-   * Whether {@code prefer latest} selects {@code value}, which {@linkplain
-   * WorkingTable#isDoubtfulValue may be a marker}.
-   */
-  public boolean isDoubtful(@Nullable Value value) {
-    return rules.getTable().isDoubtfulValue(column, value)
-        && rules.isPreferredValue(group, column, value);
   }
 
   /** Lets the counted rows with {@code value} stand for a majority, although they only tie. */
@@ -253,12 +238,12 @@ public final class Violation {
   }
 
   /**
-   * Whether {@code value} must lose whatever the costs are. It is ignored or doubtful, or a missing
-   * value that no client has written and that does not outweigh a real one by more than {@link
+   * Whether {@code value} must lose whatever the costs are. It is ignored, or a missing value that
+   * no client has written and that does not outweigh a real one by more than {@link
    * #MAX_LOSING_MARKER_RATIO}.
    */
   public boolean isOutranked(@Nullable Value value) {
-    if (rules.getTable().isIgnored(column, value) || isDoubtful(value)) {
+    if (rules.getTable().isIgnored(column, value)) {
       return true;
     }
     return value != null
