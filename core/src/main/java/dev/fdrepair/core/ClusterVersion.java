@@ -175,10 +175,10 @@ public enum ClusterVersion {
   }
 
   /**
-   * Whether the workers of a pass under {@code prefer latest} exchange the forms of their times and
-   * the values that may be markers, which takes other rounds.
+   * Whether the workers of a pass under {@code prefer latest} exchange the forms of their times,
+   * which takes another round.
    */
-  public boolean sharesDoubtfulValues() {
+  public boolean sharesTimeForms() {
     return isAtLeast(V9);
   }
 

@@ -115,7 +115,7 @@ public final class TimestampCheck {
             .map(preference -> ((PreferLatest) preference).timestampColumn())
             .distinct()
             .toList();
-    if (version.sharesDoubtfulValues()) {
+    if (version.sharesTimeForms()) {
       columns.forEach(column -> BasicTimes.registerParser(table, exchange, column));
     }
     if (!columns.isEmpty()) {
