@@ -1,0 +1,247 @@
+package dev.fdrepair.repair;
+
+import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
+import static dev.fdrepair.repair.CustomerTable.NULL;
+import static dev.fdrepair.repair.CustomerTable.getCell;
+import static dev.fdrepair.repair.CustomerTable.with;
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.fdrepair.core.table.CellOrigin;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Shows the open bugs in which a pass overwrites a correct cell. Each has a file in journal/bugs. A
+ * test first asserts that the same table is repaired correctly without the bug's trigger.
+ */
+class WrongRepairTest {
+  private static final String CUSTOMER_RULE =
+      "customer -> first, last, birth, email, phone, street, zip";
+  private static final String PHONE_RULE = "phone -> street, zip";
+  private static final String NEW_EMAIL = "wickmorford326@example.com";
+  private static final String OLD_EMAIL = "mia.dalton7@example.com";
+  private static final String BIRTH_DATE = "1961-09-15";
+  private static final String OWNER_BIRTH_DATE = "1942-08-14";
+  private static final String STREET = "12 Harbor Rd";
+  private static final String OTHER_STREET = "1328 Holbra Ave";
+
+  @ParameterizedTest
+  @CsvSource({"false, email phone street zip city", "true, phone", "true, email"})
+  void sparseRowWithAnotherCustomersIdKeepsItsBirthDate(boolean isHousemate, String nullColumns) {
+    assertThat(repairMistypedId(isHousemate, List.of())).isEqualTo(BIRTH_DATE);
+    expectWrongValue(
+        repairMistypedId(isHousemate, Splitter.on(' ').splitToList(nullColumns)),
+        BIRTH_DATE,
+        OWNER_BIRTH_DATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"email, phone, street, zip", "email, street, zip"})
+  void rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet(String latestColumns) {
+    assertThat(repairWrongPhone("")).isEqualTo(STREET);
+    expectWrongValue(
+        repairWrongPhone("prefer latest day for " + latestColumns), STREET, OTHER_STREET);
+  }
+
+  @Test
+  void trustedTypoLosesToAHeavierMajority() {
+    assertThat(repairTrustedTypo(3)).isEqualTo("Gilford");
+    expectWrongValue(repairTrustedTypo(10), "Gilford", "Giqford");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "000-000-0000"})
+  void markerInACompositeKeyMergesNoAddresses(String marker) {
+    assertThat(repairMarkerPhone(PHONE_RULE, marker)).isEqualTo(STREET);
+    expectWrongValue(repairMarkerPhone("last, " + PHONE_RULE, marker), STREET, OTHER_STREET);
+  }
+
+  @Test
+  void editedFirstEmailBeatsThreeLoadedNulls() {
+    assertThat(repairFirstEmailEdit(3)).isEqualTo(NEW_EMAIL);
+    expectWrongValue(repairFirstEmailEdit(4), NEW_EMAIL, NULL);
+  }
+
+  @Test
+  void loadedEmailWinsATieWithNullBesideARevertedPhone() {
+    assertThat(repairLoadedEmail(false)).isEqualTo(NEW_EMAIL);
+    expectWrongValue(repairLoadedEmail(true), NEW_EMAIL, NULL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-03-01, 20260231", "20260301083000, 20260302083000"})
+  void newestBasicDateWins(String oldTime, String unrelatedTime) {
+    assertThat(repairBasicDate("2026-03-01", "2026-03-02")).isEqualTo(NEW_EMAIL);
+    expectWrongValue(repairBasicDate(oldTime, unrelatedTime), NEW_EMAIL, OLD_EMAIL);
+  }
+
+  @Test
+  void entitiesThatShareAProtectedKeyStayTwo() {
+    assertThat(repairSharedId("")).isEqualTo(BIRTH_DATE);
+    expectWrongValue(repairSharedId("protect customer"), BIRTH_DATE, OWNER_BIRTH_DATE);
+  }
+
+  private static void expectWrongValue(String actual, String expected, String wrongValue) {
+    expectFailure("but was: \"" + wrongValue + '"', () -> assertThat(actual).isEqualTo(expected));
+  }
+
+  /** Returns the birth date of a new row that has another customer's id. */
+  private static String repairMistypedId(boolean isHousemate, List<String> nullColumns) {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    Map<String, String> owner = drawOwner(customers);
+    customers.addRows(3, owner);
+    customers.table.runPass();
+    Map<String, String> other =
+        withOtherPerson(isHousemate ? owner : drawStranger(customers, owner));
+    for (String column : nullColumns) {
+      other = with(other, column, NULL);
+    }
+    int row = customers.addRows(1, with(other, "day", NEWEST_DAY)).getFirst();
+    return repairCell(customers, row, "birth");
+  }
+
+  /** Returns the street of a household whose phone was loaded into a stranger's row. */
+  private static String repairWrongPhone(String directive) {
+    CustomerTable customers = createTable(PHONE_RULE, directive);
+    Map<String, String> household = with(customers.drawHousehold(), "street", STREET);
+    int row = customers.addRows(3, customers.drawCustomer(household)).getFirst();
+    customers.addRows(3, customers.drawCustomer(household));
+    int strangerRow =
+        customers.addRows(3, with(customers.drawCustomer(), "street", OTHER_STREET)).getFirst();
+    customers.table.runPass();
+    customers.writeCells(
+        CellOrigin.LOAD, strangerRow, "phone", getCell(household, "phone"), "day", NEWEST_DAY);
+    return repairCell(customers, row, "street");
+  }
+
+  /** Returns the surname of 29 rows after a typo in one row of weight {@code trustWeight}. */
+  private static String repairTrustedTypo(int trustWeight) {
+    var customers =
+        new CustomerTable(0, "customer -> last, street", "trust feed = 'HQ' weight " + trustWeight);
+    for (int index = 0; index < 100; index++) {
+      customers.addRows(30, customers.drawCustomer());
+    }
+    Map<String, String> record = with(customers.drawCustomer(), "last", "Gilford");
+    int trustedRow = customers.addRows(1, with(record, "feed", "HQ")).getFirst();
+    int row = customers.addRows(10, with(record, "feed", "north")).getFirst();
+    customers.addRows(10, with(record, "feed", "south"));
+    customers.addRows(9, with(record, "feed", "east"));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, trustedRow, "last", "Giqford");
+    return repairCell(customers, row, "last");
+  }
+
+  /** Returns the street of the older of two customers with one surname and {@code marker}. */
+  private static String repairMarkerPhone(String phoneRule, String marker) {
+    CustomerTable customers = createTable(phoneRule, "prefer latest day for street, zip");
+    Map<String, String> older = with(customers.drawCustomer(), "street", STREET);
+    Map<String, String> newer =
+        with(customers.drawCustomer(), "street", OTHER_STREET, "day", NEWEST_DAY);
+    int row = customers.addRows(1, with(older, "last", "Smith", "phone", marker)).getFirst();
+    customers.addRows(1, with(newer, "last", "Smith", "phone", marker));
+    return repairCell(customers, row, "street");
+  }
+
+  /** Returns the email of the edited row among {@code rowCount} that had none. */
+  private static String repairFirstEmailEdit(int rowCount) {
+    CustomerTable customers = createTableWithNullEmails();
+    Map<String, String> record = with(customers.drawCustomer(), "email", NULL, "feed", "south");
+    int row = customers.addRows(rowCount, record).getFirst();
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.EDIT, row, "email", NEW_EMAIL);
+    return repairCell(customers, row, "email");
+  }
+
+  /** Returns the email that a load gave two of four rows that had none. */
+  private static String repairLoadedEmail(boolean repeatsRevertedPhone) {
+    CustomerTable customers = createTableWithNullEmails();
+    Map<String, String> household = customers.drawHousehold();
+    Map<String, String> record =
+        with(customers.drawCustomer(household), "email", NULL, "feed", "south");
+    List<Integer> rows = customers.addRows(4, record);
+    customers.addRows(3, customers.drawCustomer(household));
+    customers.table.runPass();
+    String revertedPhone = "617-555-0142";
+    customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "phone", revertedPhone);
+    assertThat(repairCell(customers, rows.getFirst(), "phone")).isEqualTo(getCell(record, "phone"));
+    for (int row : rows.subList(0, 2)) {
+      if (repeatsRevertedPhone) {
+        customers.writeCells(CellOrigin.LOAD, row, "email", NEW_EMAIL, "phone", revertedPhone);
+      } else {
+        customers.writeCells(CellOrigin.LOAD, row, "email", NEW_EMAIL);
+      }
+    }
+    return repairCell(customers, rows.getFirst(), "email");
+  }
+
+  /** Returns the email of a row that was loaded with the time 20270105. */
+  private static String repairBasicDate(String oldTime, String unrelatedTime) {
+    var customers = new CustomerTable(0, CUSTOMER_RULE, "prefer latest day for email");
+    for (int index = 0; index < 200; index++) {
+      customers.addRows(3, with(customers.drawCustomer(), "day", oldTime));
+    }
+    customers.addRows(1, with(customers.drawCustomer(), "day", unrelatedTime));
+    int row =
+        customers
+            .addRows(3, with(customers.drawCustomer(), "email", OLD_EMAIL, "day", oldTime))
+            .getFirst();
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, row, "email", NEW_EMAIL, "day", "20270105");
+    return repairCell(customers, row, "email");
+  }
+
+  /** Returns the birth date of a row that shares only its id with three other rows. */
+  private static String repairSharedId(String directive) {
+    CustomerTable customers = createTable(PHONE_RULE, directive);
+    Map<String, String> owner = drawOwner(customers);
+    customers.addRows(3, owner);
+    int row = customers.addRows(1, withOtherPerson(drawStranger(customers, owner))).getFirst();
+    return repairCell(customers, row, "birth");
+  }
+
+  private static Map<String, String> drawOwner(CustomerTable customers) {
+    return with(
+        customers.drawCustomer(),
+        "first",
+        "Luis",
+        "birth",
+        OWNER_BIRTH_DATE,
+        "email",
+        "luis.harton13@example.com");
+  }
+
+  private static Map<String, String> drawStranger(
+      CustomerTable customers, Map<String, String> owner) {
+    return with(customers.drawCustomer(), "customer", getCell(owner, "customer"));
+  }
+
+  private static Map<String, String> withOtherPerson(Map<String, String> record) {
+    return with(record, "first", "John", "birth", BIRTH_DATE, "email", "john.harton72@example.com");
+  }
+
+  private static CustomerTable createTable(String phoneRule, String directive) {
+    var customers = new CustomerTable(0, CUSTOMER_RULE, phoneRule, "zip -> city", directive);
+    customers.addHouseholds(400, 0);
+    return customers;
+  }
+
+  /** About 5% of the customers have no email. */
+  private static CustomerTable createTableWithNullEmails() {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    for (int index = 0; index < 40; index++) {
+      customers.addRows(1 + index % 4, with(customers.drawCustomer(), "email", NULL));
+    }
+    return customers;
+  }
+
+  private static String repairCell(CustomerTable customers, int row, String column) {
+    customers.table.runPass();
+    return customers.table.getCell(row, column);
+  }
+}
