@@ -137,7 +137,7 @@ final class BackupWriter {
         List<TransferStatus> records = cuts.stream().map(this::uploadRecord).toList();
         isUploading = true;
         for (int index = 0; index < cuts.size(); index++) {
-          uploadUnlessDropped(cuts.get(index), records.get(index), cuts);
+          uploadUnlessDropped(cuts.get(index), records.get(index), cuts, attempt);
         }
         return;
       } catch (FdRepairException failure) {
@@ -163,17 +163,25 @@ final class BackupWriter {
   }
 
   /**
-   * Omits a table that has been dropped since its cut, unless it was replaced or other cuts need
-   * it.
+   * Omits a table that has been dropped since its cut, unless other cuts need it. A replaced one
+   * gets one more attempt, because a staging table may be replaced faster than any upload.
    */
   private void uploadUnlessDropped(
-      TableCutter.Cut cut, TransferStatus recordUpload, List<TableCutter.Cut> allCuts) {
+      TableCutter.Cut cut,
+      TransferStatus recordUpload,
+      List<TableCutter.Cut> allCuts,
+      int attempt) {
     try {
       uploadCut(cut.operation(), recordUpload);
     } catch (FdRepairException failure) {
       String name = cut.table().getTable().getName();
       if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND
-          || run.confirmRunning().findTable(name).isPresent()
+          || run.confirmRunning()
+              .findTable(name)
+              .filter(current ->
+                  attempt == 1
+                      || current.getTable().getTableId() == cut.table().getTable().getTableId())
+              .isPresent()
           || allCuts.stream()
               .anyMatch(other -> BackupRestorer.listReferences(other.table()).contains(name))) {
         throw failure;

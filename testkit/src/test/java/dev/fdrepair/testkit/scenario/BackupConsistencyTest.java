@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.backup.BackupClient;
 import dev.fdrepair.client.backup.proto.BackupJobStatus;
@@ -197,6 +198,36 @@ class BackupConsistencyTest {
               () -> backups.restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("copy")))
           .hasMessageContaining("continues from a survivor");
       assertThat(fixture.admin.findTable("copy")).isEmpty();
+    }
+  }
+
+  @Test
+  void backupEndsBesideATableThatIsReplacedFasterThanItsUpload() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(1);
+      SimulatedProcess process = fixture.cluster.startClientProcess();
+      AdminClient admin = fixture.cluster.connectClient(process).getAdminClient();
+      process
+          .getScheduler()
+          .startDetachedTask(
+              "staging",
+              () -> {
+                while (true) {
+                  admin.createTable("staging", SCHEMA);
+                  process.getScheduler().sleep(Duration.ofMillis(300));
+                  admin.dropTable("staging");
+                }
+              });
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> Duration.ofMillis(method.equals("backup.transferShard") ? 400 : 0));
+
+      assertThat(backups.createBackup(fixture, 0).getTablesList())
+          .extracting(TableSummary::getName)
+          .contains(TABLE);
     }
   }
 
