@@ -33,7 +33,12 @@ public enum RewriteReason {
    * The undo of a load removed some of the votes for a rewrite of the cell, but too few to revert
    * it. The entry changes nothing, and no log shows it.
    */
-  UNDO_SUPPORT;
+  UNDO_SUPPORT,
+  /**
+   * The undo of a load restored a row that the load had deleted and inserted again, but whose cells
+   * already had their former values. The entry changes nothing, and no log shows it.
+   */
+  UNDO_REPLACEMENT;
 
   /** Whether a repair, and not an undo or a reviewer, has this reason. */
   public boolean isRepair() {

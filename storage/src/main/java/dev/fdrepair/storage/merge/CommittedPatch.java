@@ -117,7 +117,9 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
       restoreTombstone(effect, tombstone);
       return row;
     }
-    if (row == null || effect.reason() == RewriteReason.UNDO_SUPPORT) {
+    if (row == null
+        || effect.reason() == RewriteReason.UNDO_SUPPORT
+        || effect.reason() == RewriteReason.UNDO_REPLACEMENT) {
       return row;
     }
     if (effect.reason() == RewriteReason.UNDO_INSERT) {

@@ -43,23 +43,59 @@ final class CellRestorer {
 
   private record LaterRewrite(UndoneLoad.LaterLog pass, CellRewrite rewrite) {}
 
-  /** {@code writePositions} is the result of {@link WriteResolver#findWritePositions}. */
-  CellRestorer(UndoneLoad load, List<Value> key, MergedRow row, long[] writePositions) {
+  CellRestorer(UndoneLoad load, List<Value> key, MergedRow row, WriteResolver.RowWrites writes) {
     this.load = load;
     this.key = key;
     this.row = row;
-    this.writePositions = writePositions;
+    this.writePositions = writes.positions();
     // A patch advances this position too, also if it inserts the row again without its history.
     if (row.getHistory().getWritePosition() > load.getCommit().position()) {
-      for (UndoneLoad.LaterLog later : load.getLaterLogs()) {
-        for (LogEntry entry : later.log().findEntries(key)) {
-          RewriteReason reason = entry.rewrite().reason();
-          if (!entry.superseded()
-              && entry.rewrite().isLogged()
-              && (reason.isRepair() || reason == RewriteReason.RESOLVE)) {
-            rewrites.add(new LaterRewrite(later, entry.rewrite()));
-          }
+      readRewrites(writes.undoneChanges());
+    }
+  }
+
+  /**
+   * Omits the rewrites that an undo has reverted, also together with the load that they replaced.
+   */
+  private void readRewrites(List<WriteResolver.UndoneChange> undoneChanges) {
+    for (UndoneLoad.LaterLog later : load.getLaterLogs()) {
+      removeReplacedRewrites(undoneChanges, later.log().getOperationId());
+      for (LogEntry entry : later.log().findEntries(key)) {
+        RewriteReason reason = entry.rewrite().reason();
+        if (entry.superseded() || !entry.rewrite().isLogged()) {
+          continue;
         }
+        if (reason.isRepair() || reason == RewriteReason.RESOLVE) {
+          rewrites.add(new LaterRewrite(later, entry.rewrite()));
+        } else if (reason == RewriteReason.UNDO) {
+          removeRevertedRewrites(entry.rewrite());
+        }
+      }
+    }
+    removeReplacedRewrites(undoneChanges, Long.MAX_VALUE);
+  }
+
+  /** Removes the rewrites of the loaded values that were undone before {@code operationId}. */
+  private void removeReplacedRewrites(
+      List<WriteResolver.UndoneChange> undoneChanges, long operationId) {
+    for (WriteResolver.UndoneChange change : undoneChanges) {
+      rewrites.removeIf(later ->
+          change.undoId() < operationId
+              && later.rewrite().column() == change.column()
+              && later.pass().log().getMarkerPosition() > change.position()
+              && later.pass().log().getOperationId() < change.undoId());
+    }
+  }
+
+  private void removeRevertedRewrites(CellRewrite undo) {
+    Value value = undo.oldValue();
+    for (int index = rewrites.size() - 1;
+        index >= 0 && !Objects.equals(value, undo.newValue());
+        index--) {
+      CellRewrite rewrite = rewrites.get(index).rewrite();
+      if (rewrite.column() == undo.column() && Objects.equals(rewrite.newValue(), value)) {
+        value = rewrite.oldValue();
+        rewrites.remove(index);
       }
     }
   }

@@ -141,14 +141,14 @@ public final class LoadUndoWriter {
 
   private void undoInRow(KeyChange change, MergedRow row, Set<LoggedCell> spreadCells) {
     List<Value> key = change.key();
-    long[] writePositions = writes.findWritePositions(key, row);
+    WriteResolver.RowWrites rowWrites = writes.findWrites(key, row);
     boolean isInsert = change.type() == StoredRowChange.Type.INSERT;
     boolean isReplacement = change.type() == StoredRowChange.Type.UPDATE && change.hasDeletion();
     // A row that the load inserted, also in place of a deleted one, stays or goes as a whole.
     boolean keepsRow =
         change.type() == StoredRowChange.Type.DELETE
             || ((isInsert || isReplacement)
-                && (Longs.max(writePositions) > load.getCommit().position()
+                && (Longs.max(rowWrites.positions()) > load.getCommit().position()
                     || hasLaterException(row)));
     if (keepsRow) {
       skippedRowCount++;
@@ -164,7 +164,8 @@ public final class LoadUndoWriter {
               0));
       return;
     }
-    var restorer = new CellRestorer(load, key, row, writePositions);
+    var restorer = new CellRestorer(load, key, row, rowWrites);
+    boolean hasUpdate = false;
     for (CellRewrite entry :
         restorer.restoreCells(
             keepsRow ? List.of() : listChangedCells(change),
@@ -175,10 +176,16 @@ public final class LoadUndoWriter {
           UndoEntries.createEntry(
               key, entry.column(), entry.newValue(), entry.oldValue(), entry.reason(), 0));
       writer.addRewrite(entry);
+      hasUpdate |= entry.reason() == RewriteReason.UNDO_UPDATE;
       restoredCellCount++;
       revertedRewriteCount += entry.reason() == RewriteReason.UNDO ? 1 : 0;
     }
     skippedCellCount += restorer.getSkippedCellCount();
+    if (isReplacement && !keepsRow && !hasUpdate && writesUnloggedEntries) {
+      writer.addRewrite(
+          UndoEntries.createEntry(
+              key, schema.keyColumns().getFirst(), null, null, RewriteReason.UNDO_REPLACEMENT, 0));
+    }
   }
 
   /** Whether a reviewer has confirmed a cell of the row since the load. */

@@ -3,6 +3,7 @@ package dev.fdrepair.storage.undo;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.change.ChangeCodec;
+import dev.fdrepair.storage.change.proto.StoredChangedCell;
 import dev.fdrepair.storage.change.proto.StoredEvents;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.change.proto.StoredWrite;
@@ -64,10 +65,20 @@ final class WriteResolver implements AutoCloseable {
   }
 
   /**
-   * Returns each column's write position. It is greater than that of the load's commit if a client
-   * or a load that is not undone has written the cell since.
+   * The last writes of a row.
+   *
+   * @param positions by column. One is greater than that of the load's commit if a client or a load
+   *     that is not undone has written the cell since.
    */
-  long[] findWritePositions(List<Value> key, MergedRow row) {
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record RowWrites(long[] positions, List<UndoneChange> undoneChanges) {}
+
+  /** A later load's change of a cell, which lasted from {@code position} to {@code undoId}. */
+  record UndoneChange(int column, long position, long undoId) {}
+
+  RowWrites findWrites(List<Value> key, MergedRow row) {
+    List<UndoneChange> undoneChanges = new ArrayList<>();
+
     long[] positions = new long[load.getFiles().getSchema().getColumnCount()];
     Arrays.setAll(positions, row.getHistory()::findWritePosition);
     for (LaterLoad later : undoneLoads) {
@@ -78,7 +89,7 @@ final class WriteResolver implements AutoCloseable {
                 later.positions().contains(positions[column])
                     ? later.commitPosition()
                     : positions[column]);
-        revertWrites(PrimaryKey.of(key), later, positions);
+        revertWrites(PrimaryKey.of(key), later, positions, undoneChanges);
       }
     }
     Arrays.setAll(
@@ -87,7 +98,7 @@ final class WriteResolver implements AutoCloseable {
             ownPositions.contains(positions[column])
                 ? load.getCommit().position()
                 : positions[column]);
-    return positions;
+    return new RowWrites(positions, undoneChanges);
   }
 
   @Override
@@ -110,7 +121,8 @@ final class WriteResolver implements AutoCloseable {
     return positions;
   }
 
-  private void revertWrites(PrimaryKey key, LaterLoad later, long[] positions) {
+  private void revertWrites(
+      PrimaryKey key, LaterLoad later, long[] positions, List<UndoneChange> undoneChanges) {
     if (!load.getChanges().recordsReplacedWrites(later.status().operationId())) {
       // Without the record, the predecessor is known only if nobody else can have written the row.
       if (later.followsOnlyUndoneLoads() && getWrittenKeyHashes().getCount(key.hash()) == 0) {
@@ -133,6 +145,14 @@ final class WriteResolver implements AutoCloseable {
       Messages.decodeBitmap(write.getColumns()).stream()
           .forEach(column -> replaced[column] = write.getPosition());
     }
+    for (StoredChangedCell cell : change.getCellsList()) {
+      int column = cell.getColumn();
+      if (positions[column] == later.commitPosition()
+          && replaced[column] != later.commitPosition()) {
+        undoneChanges.add(
+            new UndoneChange(column, later.commitPosition(), later.status().undoIds().getLast()));
+      }
+    }
     Arrays.setAll(
         positions,
         column ->
@@ -146,8 +166,10 @@ final class WriteResolver implements AutoCloseable {
         .flatMap(log -> log.findEntries(key.values()).stream())
         .filter(entry -> !entry.superseded())
         .map(entry -> entry.rewrite().reason())
-        .anyMatch(
-            reason -> reason == RewriteReason.UNDO_UPDATE || reason == RewriteReason.UNDO_DELETE);
+        .anyMatch(reason ->
+            reason == RewriteReason.UNDO_UPDATE
+                || reason == RewriteReason.UNDO_DELETE
+                || reason == RewriteReason.UNDO_REPLACEMENT);
   }
 
   private ChangeIndex getIndex(LoadStatus status) {
@@ -188,19 +210,23 @@ final class WriteResolver implements AutoCloseable {
         event.getCellsList().forEach(cell -> remainingColumns.set(cell.getColumn()));
       }
     }
+    List<StoredChangedCell> changedCells =
+        ChangeCodec.decodeCells(change).stream()
+            .filter(cell ->
+                change.getType() == StoredRowChange.Type.UPDATE
+                    && !Objects.equals(cell.oldValue(), cell.newValue()))
+            .map(cell -> StoredChangedCell.newBuilder().setColumn(cell.column()).build())
+            .toList();
     return Optional.of(
         StoredRowChange.newBuilder()
+            .addAllCells(changedCells)
             .setInsertPosition(change.getInsertPosition())
             .addAllReplacedWrites(change.getReplacedWritesList())
             .addReplacedWrites(
                 StoredWrite.newBuilder()
                     .setPosition(position)
                     .setColumns(Messages.encodeBitmap(remainingColumns)))
-            .setHasDeletion(
-                change.getHasDeletion()
-                    && change.getType() == StoredRowChange.Type.UPDATE
-                    && ChangeCodec.decodeCells(change).stream()
-                        .anyMatch(cell -> !Objects.equals(cell.oldValue(), cell.newValue())))
+            .setHasDeletion(change.getHasDeletion() && !changedCells.isEmpty())
             .build());
   }
 

@@ -326,6 +326,42 @@ class LoadUndoTest {
   }
 
   @Test
+  void restoresNoValueOfAnUndoneLoad() {
+    createTable("1,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int first = loadFeed("3,a,bad,c", "4,a,bad,c", "5,a,bad,c", "6,a,bad,c");
+    repairTable();
+    int second = loadFeed("1,a,worse,u", "3,,,d", "3,a,other,c");
+    repairTable();
+    assertThat(readRows()).contains("1,a,bad", "3,a,bad");
+
+    undoLoad(second);
+    undoLoad(first);
+
+    assertThat(readRows()).containsExactly("1,a,A");
+  }
+
+  @Test
+  void revertsNoRewriteTwice() {
+    createTable("1,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    List<Integer> loads = new ArrayList<>();
+    for (String city : List.of("bad", "worse", "bad")) {
+      loads.add(
+          loadFeed(
+              IntStream.range(2, 10)
+                  .mapToObj(id -> id + ",a," + city + ",u")
+                  .toArray(String[]::new)));
+      repairTable();
+      assertThat(readRows()).contains("1,a," + city);
+    }
+
+    loads.reversed().forEach(this::undoLoad);
+
+    assertThat(readRows()).containsExactly("1,a,A");
+  }
+
+  @Test
   void keepsARewriteThatFollowedAClientsEdit() {
     createTable("1,a,A", "2,b,B", "3,b,B", "4,b,B");
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
