@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -228,6 +229,7 @@ class LoadUndoTest {
     assertThat(undoFile(load, 2).getStatistics().getLoadUndo().getSkippedRows()).isZero();
     assertThat(undoFile(load, 0).getStatistics().getLoadUndo().getSkippedRows()).isEqualTo(2);
     assertThat(readRows()).containsExactly("1,a,east", "2,a,east");
+    expectFailure("west", () -> assertThat(readRows()).containsExactly("1,a,west", "2,a,west"));
     undoFile(load, 1);
     assertThat(readRows()).containsExactly("1,a,A");
   }
