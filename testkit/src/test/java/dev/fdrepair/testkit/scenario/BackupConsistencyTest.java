@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -207,18 +208,22 @@ class BackupConsistencyTest {
       fixture.loadDirtyTable(1);
       SimulatedProcess process = fixture.cluster.startClientProcess();
       AdminClient admin = fixture.cluster.connectClient(process).getAdminClient();
-      process
-          .getScheduler()
-          .startDetachedTask(
-              "staging",
-              () -> {
-                while (true) {
-                  admin.createTable("staging", SCHEMA);
-                  process.getScheduler().sleep(Duration.ofMillis(300));
-                  admin.dropTable("staging");
-                }
-              });
-      fixture.simulation.runFor(Duration.ofMillis(100));
+      fixture.admin.createTable("staging", SCHEMA);
+      var isReplacing = new AtomicBoolean();
+      Runnable replacement =
+          () -> {
+            admin.dropTable("staging");
+            admin.createTable("staging", SCHEMA);
+            isReplacing.set(false);
+          };
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestListener(method -> {
+            if (method.equals("backup.transferShard") && !isReplacing.getAndSet(true)) {
+              process.getScheduler().startDetachedTask("staging", replacement);
+            }
+          });
       fixture
           .simulation
           .getNetwork()
