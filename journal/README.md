@@ -131,6 +131,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Fuzzing the exchange messages](measurements/fuzzing.md)
 - [Finding allocations outside the budget](measurements/heap-limits.md)
 - [Hedging on separate machines](measurements/hedging-on-machines.md)
+- [Independent tests of 0.3.0 and of its fixes](measurements/independent-tests-before-0.3.1.md)
 - [The cost of inference](measurements/inference-cost.md)
 - [The rounds of the inference](measurements/inference-rounds.md)
 - [Removing work from the nightly inference](measurements/inference-work.md)
@@ -174,6 +175,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [= ANY(array) matched another key](bugs/array-element-loses-control-characters.md)
 - [An autocommit `UPDATE` read before a load and wrote after it](bugs/autocommit-write-straddles-load.md)
 - [`awaitPass` on a closed client invited an endless retry](bugs/await-pass-on-closed-client.md)
+- [A backup failed beside a table that was replaced in a loop](bugs/backup-fails-beside-staging-table.md)
 - [A backup succeeded, but could not be restored](bugs/backup-not-restorable.md)
 - [A backup had half of a transaction over two tables](bugs/backup-splits-transaction.md)
 - [After an upgrade, incremental passes left violations](bugs/baseline-of-earlier-release.md)
@@ -330,6 +332,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A load of over an hour lost its first segments](bugs/load-outlives-file-lease.md)
 - [The undo of a load kept spread values, and reverted cells that were not its own](bugs/load-undo-misjudges-rewrites.md)
 - [Counts, provenance and the view of rewrites were wrong after the undo of a load](bugs/load-undo-misreported.md)
+- [Undoing several loads wrote an undone load's value back](bugs/load-undo-restores-undone-value.md)
 - [A log or decision reader that outlived a restore read another pass](bugs/log-reader-outlives-restore.md)
 - [`cluster start` sometimes reported a log record instead of a node's error](bugs/log-record-hides-exit-reason.md)
 - [`log` wrote cells that are not UTF-8 without a message](bugs/log-writes-invalid-utf8.md)
