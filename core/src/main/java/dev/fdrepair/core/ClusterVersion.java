@@ -182,6 +182,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether a node keeps a load's uploaded shards in later attempts, and reads several parts. */
+  public boolean resumesUploads() {
+    return isAtLeast(V9);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }
