@@ -101,6 +101,26 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether a split commits only after every replica has a provisional copy of its new rows. */
+  public boolean hasProvisionalSplits() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether every shard keeps the latest purged keys, which a promoted controller may lack. */
+  public boolean keepsPurgedKeysOnShards() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether the catalog can refuse the name of an index that any table has. */
+  public boolean checksIndexNames() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether the shard map keeps the id of the first timeline after it has dropped that. */
+  public boolean keepsFirstTimelineId() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a restore shifts the logical time of its tables instead of the cluster's. */
   public boolean hasTableTimeOffsets() {
     return isAtLeast(V9);
