@@ -76,6 +76,10 @@ final class S3Store implements ObjectStore {
   private final Queue<byte[]> idleBuffers = new ConcurrentLinkedQueue<>();
 
   S3Store(String uri, S3Options options) {
+    this(uri, options, ATTEMPT_TIMEOUT);
+  }
+
+  S3Store(String uri, S3Options options, Duration attemptTimeout) {
     String path = CharMatcher.is('/').trimTrailingFrom(uri.substring(SCHEME.length())) + "/";
     bucket = path.substring(0, path.indexOf('/'));
     prefix = path.substring(bucket.length() + 1);
@@ -83,7 +87,7 @@ final class S3Store implements ObjectStore {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "expected s3://BUCKET/PREFIX, but got '" + uri + "'");
     }
-    client = createClient(options);
+    client = createClient(options, attemptTimeout);
   }
 
   @Override
@@ -354,14 +358,14 @@ final class S3Store implements ObjectStore {
         "application/octet-stream");
   }
 
-  private static S3Client createClient(S3Options options) {
+  private static S3Client createClient(S3Options options, Duration attemptTimeout) {
     // Many S3-compatible stores refuse the SDK's optional checksum trailers.
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             .overrideConfiguration(configuration ->
                 configuration
-                    .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                    .apiCallAttemptTimeout(attemptTimeout)
                     .addExecutionInterceptor(new HeaderCheck()))
             // The chunked encoding copies every byte into new arrays.
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
