@@ -13,13 +13,14 @@ public final class Timelines {
 
   /**
    * Whether {@code earlier} is {@code later} or one of its predecessors. A map that precedes all
-   * retained timelines counts as one.
+   * retained timelines counts as one, unless it began with another first timeline.
    */
   public static boolean includesHistory(ShardMapChanges later, ShardMapChanges earlier) {
     long epoch = earlier.getEpoch();
     boolean precedesRetainedTimelines =
         later.getTimelinesCount() == MAX_TIMELINE_COUNT
-            && epoch < later.getTimelines(0).getFirstEpoch();
+            && epoch < later.getTimelines(0).getFirstEpoch()
+            && (later.getDroppedOriginId() == 0 || !haveSeparateOrigins(earlier, later));
     return epoch <= later.getEpoch()
         && (precedesRetainedTimelines || getIdAt(later, epoch) == getCurrentId(earlier));
   }
@@ -34,8 +35,8 @@ public final class Timelines {
    * one.
    */
   public static boolean haveSeparateOrigins(ShardMapChanges young, ShardMapChanges other) {
-    return young.getTimelinesCount() > 0
-        && young.getTimelines(0).getFirstEpoch() == 1
+    return hasFirstTimeline(young)
+        && young.getTimelines(0).getId() != other.getDroppedOriginId()
         && other.getTimelinesCount() > 0
         && Collections.disjoint(young.getTimelinesList(), other.getTimelinesList());
   }
@@ -49,6 +50,7 @@ public final class Timelines {
     return ShardMapChanges.newBuilder()
         .setEpoch(changes.getEpoch())
         .addAllTimelines(changes.getTimelinesList())
+        .setDroppedOriginId(changes.getDroppedOriginId())
         .build();
   }
 
@@ -71,6 +73,17 @@ public final class Timelines {
       }
     }
     return next.build();
+  }
+
+  /** Returns {@code next} with the id of the first timeline, if it has just dropped that. */
+  public static ShardMapChanges keepOriginId(ShardMapChanges previous, ShardMapChanges next) {
+    return hasFirstTimeline(previous) && !hasFirstTimeline(next)
+        ? next.toBuilder().setDroppedOriginId(previous.getTimelines(0).getId()).build()
+        : next;
+  }
+
+  private static boolean hasFirstTimeline(ShardMapChanges changes) {
+    return changes.getTimelinesCount() > 0 && changes.getTimelines(0).getFirstEpoch() == 1;
   }
 
   private static long getIdAt(ShardMapChanges changes, long epoch) {

@@ -20,4 +20,20 @@ class TimelineOriginTest {
     assertThat(Timelines.haveSeparateOrigins(EMPTY, grown)).isFalse();
     assertThat(Timelines.haveSeparateOrigins(founded, EMPTY)).isFalse();
   }
+
+  @Test
+  void originIsKnownAfterItsTimelineHasBeenDropped() {
+    ShardMapChanges founded = Timelines.advanceEpoch(EMPTY, 1);
+    ShardMapChanges foundedAgain = Timelines.advanceEpoch(EMPTY, -1);
+    ShardMapChanges aged = founded;
+    for (long timelineId = 2; timelineId < 300; timelineId++) {
+      aged = Timelines.keepOriginId(aged, Timelines.advanceEpoch(aged, timelineId));
+    }
+
+    assertThat(Timelines.haveSeparateOrigins(founded, aged)).isFalse();
+    assertThat(Timelines.includesHistory(aged, founded)).isTrue();
+    assertThat(Timelines.includesHistory(aged, Timelines.extractCurrentTimeline(founded))).isTrue();
+    assertThat(Timelines.haveSeparateOrigins(foundedAgain, aged)).isTrue();
+    assertThat(Timelines.includesHistory(aged, foundedAgain)).isFalse();
+  }
 }

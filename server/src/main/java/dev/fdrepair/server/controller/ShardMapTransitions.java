@@ -51,11 +51,11 @@ public final class ShardMapTransitions {
           case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
         };
-    var result =
-        new Catalog(
-            catalog.state().toBuilder()
-                .setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId()))
-                .build());
+    ShardMapChanges next = Timelines.advanceEpoch(changed, command.getTimelineId());
+    if (catalog.getClusterVersion().keepsFirstTimelineId()) {
+      next = Timelines.keepOriginId(current, next);
+    }
+    var result = new Catalog(catalog.state().toBuilder().setShardMap(next).build());
     return command.hasRecordPromotion() && !changed.equals(current)
         ? RecoveryTransitions.requireRecovery(result, 1)
         : result;
