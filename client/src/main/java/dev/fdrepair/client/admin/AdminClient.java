@@ -180,6 +180,17 @@ public final class AdminClient {
             .setColumn(UnicodeText.checkEncodable(column, "the column name")));
   }
 
+  /**
+   * Like {@link #createIndex(String, String, String)}, but throws TABLE_EXISTS if any table has an
+   * index {@code name}.
+   */
+  public void createIndexWithUnusedName(String table, String column, String name) {
+    setIndex(
+        createIndexRequest(table, name)
+            .setColumn(UnicodeText.checkEncodable(column, "the column name"))
+            .setRequiresUnusedName(true));
+  }
+
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
   public void dropIndex(String table, String name) {
     setIndex(createIndexRequest(table, name));

@@ -27,4 +27,23 @@ class IndexNameProcessTest {
       tables.forEach(client.getAdminClient()::dropTable);
     }
   }
+
+  /** A transaction checks the name at its statement, and creates the index at its commit. */
+  @Test
+  void onlyOneOfTwoConcurrentStatementsGetsAName() throws SQLException {
+    try (SqlClient first = CLUSTER.connect(0, Role.ADMIN);
+        SqlClient second = CLUSTER.connect(1, Role.ADMIN)) {
+      first.execute("CREATE TABLE index_race_a (id text PRIMARY KEY, a text)");
+      first.execute("CREATE TABLE index_race_b (id text PRIMARY KEY, a text)");
+      first.execute("BEGIN");
+      first.execute("CREATE INDEX raced_name ON index_race_a (a)");
+      second.execute("CREATE INDEX raced_name ON index_race_b (a)");
+
+      first.assertFailure("42P07", "COMMIT");
+
+      second.execute("DROP INDEX raced_name");
+      second.execute("DROP TABLE index_race_a");
+      second.execute("DROP TABLE index_race_b");
+    }
+  }
 }

@@ -201,6 +201,13 @@ final class TableTransitions {
       table.getTableBuilder().removeIndexes(name);
       return catalog.withTable(table.build());
     }
+    if (request.getRequiresUnusedName()
+        && catalog.getClusterVersion().checksIndexNames()
+        && catalog.state().getTablesMap().values().stream()
+            .anyMatch(other -> other.getTable().containsIndexes(name))) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_EXISTS, "relation \"%s\" already exists".formatted(name));
+    }
     Schema schema = Schemas.fromTable(table.getTable());
     int column = schema.getColumnIndex(request.getColumn());
     int existingColumn = table.getTable().getIndexesOrDefault(name, column);

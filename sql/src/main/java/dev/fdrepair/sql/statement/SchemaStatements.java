@@ -111,7 +111,13 @@ public final class SchemaStatements {
       if (name == null) {
         submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName));
       } else if (listIndexedTables(admin, name).isEmpty()) {
-        submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName, name));
+        submitChange(
+            session,
+            descriptor,
+            bound ->
+                runChange(
+                    () -> bound.createIndexWithUnusedName(tableName, columnName, name),
+                    ifNotExists ? ErrorCode.TABLE_EXISTS : null));
       } else if (!ifNotExists) {
         throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
       }
