@@ -201,8 +201,8 @@ public final class OperationParticipant {
   }
 
   /**
-   * Refuses clients until the next marker, which a shard that has missed a commit accepts only from
-   * a RECOVER.
+   * Refuses clients until a RECOVER prepares. All shards then have its marker, which ends the
+   * global indexes that lack this shard's earlier values.
    */
   void recordPromotion() {
     latest = latest.toBuilder().setAwaitsRecovery(true).setRefusesWrites(true).build();
@@ -272,6 +272,7 @@ public final class OperationParticipant {
             .setCommittedColumnCount(operation.getCommittedColumnCount())
             .setTimeOffsetMillis(operation.getTimeOffsetMillis())
             .setTableName(operation.getTableName())
+            .setAwaitsRecovery(latest.getAwaitsRecovery())
             .setRefusesWrites(latest.getRefusesWrites())
             .setRecoveryOperationId(operation.getRecoveryOperationId())
             .build();
@@ -353,6 +354,9 @@ public final class OperationParticipant {
         latest.toBuilder().setOperation(operation).setPhase(Phase.PREPARED);
     if (replacesStore(operation) && !isPaused()) {
       prepared.setPreparePosition(position);
+    }
+    if (operation.getKind() == OperationKind.RECOVER) {
+      prepared.clearAwaitsRecovery();
     }
     latest = prepared.build();
     return CommandResult.ACCEPTED;
