@@ -307,6 +307,19 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Returns the heap of the memtables that {@link #startCheckpoint} would write to files. */
+  public long estimateUnflushedBytes() {
+    synchronized (state) {
+      return state.live.estimateOpenMemtableBytes()
+          + state.getLayerStacks().stream()
+              .flatMap(LayerStack::streamMemtables)
+              .filter(memtable -> !memtable.isFlushed())
+              .distinct()
+              .mapToLong(Memtable::estimateHeapBytes)
+              .sum();
+    }
+  }
+
   /** Bounds the memtables of a shard with many {@code stores}, by compacting the larger ones. */
   public static void limitMemtables(List<TableStore> stores) {
     long totalBytes = stores.stream().mapToLong(TableStore::getLiveMemtableBytes).sum();

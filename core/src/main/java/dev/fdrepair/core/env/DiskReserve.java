@@ -37,6 +37,11 @@ public final class DiskReserve {
     return usableBytes - CONTROL_BYTES;
   }
 
+  /** Returns how much of {@code usableBytes} the flush of a backup's cut may use. */
+  public static long getCutBytes(long usableBytes) {
+    return Math.max(0, usableBytes - CONTROL_BYTES / 2);
+  }
+
   /** Whether the free space is less than the reserve. */
   public static boolean isFull(Disk disk, Path directory) {
     return disk.getUsableBytes(directory) < RESERVED_BYTES;

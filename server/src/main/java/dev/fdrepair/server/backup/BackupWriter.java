@@ -125,7 +125,8 @@ final class BackupWriter {
 
   /**
    * A cut is soft state, so all tables need a new one if a shard's new leader has restarted, or if
-   * the archiver has replaced a file of the controller.
+   * the archiver has replaced a file of the controller. A node of release 0.3.0 also loses the cut
+   * of a dropped table.
    */
   private void uploadTables() {
     var cutter = new TableCutter(run);
@@ -137,7 +138,7 @@ final class BackupWriter {
         List<TransferStatus> records = cuts.stream().map(this::uploadRecord).toList();
         isUploading = true;
         for (int index = 0; index < cuts.size(); index++) {
-          uploadUnlessDropped(cuts.get(index), records.get(index), cuts, attempt);
+          uploadCut(cuts.get(index).operation(), records.get(index));
         }
         return;
       } catch (FdRepairException failure) {
@@ -160,33 +161,6 @@ final class BackupWriter {
             Catalog.listArchiveFiles(cut.table()),
             GroupBackup.newBuilder().setTableRecord(context.toggleRowHashSecret(cut.table())),
             findBase(cut.table().getTable(), ShardMap.CONTROLLER_GROUP));
-  }
-
-  /**
-   * Omits a table that has been dropped since its cut, unless other cuts need it. A replaced one
-   * gets one more attempt, because a staging table may be replaced faster than any upload.
-   */
-  private void uploadUnlessDropped(
-      TableCutter.Cut cut,
-      TransferStatus recordUpload,
-      List<TableCutter.Cut> allCuts,
-      int attempt) {
-    try {
-      uploadCut(cut.operation(), recordUpload);
-    } catch (FdRepairException failure) {
-      String name = cut.table().getTable().getName();
-      if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND
-          || run.confirmRunning()
-              .findTable(name)
-              .filter(current ->
-                  attempt == 1
-                      || current.getTable().getTableId() == cut.table().getTable().getTableId())
-              .isPresent()
-          || allCuts.stream()
-              .anyMatch(other -> BackupRestorer.listReferences(other.table()).contains(name))) {
-        throw failure;
-      }
-    }
   }
 
   private void uploadCut(OperationRecord operation, TransferStatus recordUpload) {

@@ -31,6 +31,7 @@ public final class RetentionPublisher {
   /** The leader task. */
   public void publishChanges(Leadership leadership) {
     Map<Long, Retention> published = new HashMap<>();
+    long releasedBackupPosition = 0;
     Catalog catalog = controller.getLocalCatalog();
     while (true) {
       List<TableDescriptor> definitions = listDefinitions(catalog);
@@ -52,7 +53,22 @@ public final class RetentionPublisher {
         current.put(tableId, content);
       }
       published = current;
+      long backupPosition = catalog.state().getBackup().getFinishedPosition();
+      if (backupPosition != releasedBackupPosition) {
+        releaseBackupCuts(backupPosition, leadership);
+        releasedBackupPosition = backupPosition;
+      }
     }
+  }
+
+  /** The command names no table, because a shard may have only the cuts of dropped ones. */
+  private void releaseBackupCuts(long finishedPosition, Leadership leadership) {
+    participants.retainAll(
+        TableDescriptor.newBuilder()
+            .setShardCount(controller.getShardMap().getShardCount())
+            .build(),
+        Retention.newBuilder().setOldestBackupOperationId(finishedPosition).build(),
+        leadership.getCancellation());
   }
 
   /** Returns what changes when the indexed columns do. */

@@ -100,6 +100,9 @@ final class ParticipantService {
           .thenCompose(_ -> describeRecoveredTable(replica, request.getShard(), tableId))
           .thenApply(table -> OperationCounts.newBuilder().setRecoveredTable(table).build());
     }
+    if (step.hasPrepare() && step.getOperation().getKind() == OperationKind.BACKUP) {
+      replica.checkSpaceForCut();
+    }
     CompletableFuture<CommandResult> applied = proposal.get();
     if (!hasCounts(step) || step.getFinish().getPrecedesRecovery()) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());

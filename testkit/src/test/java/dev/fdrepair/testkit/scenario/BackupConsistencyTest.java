@@ -29,6 +29,7 @@ import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.IOException;
@@ -37,7 +38,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -203,7 +206,7 @@ class BackupConsistencyTest {
   }
 
   @Test
-  void backupEndsBesideATableThatIsReplacedFasterThanItsUpload() {
+  void backupHasATableThatIsReplacedFasterThanItsUpload() {
     try (var fixture = new ClusterFixture(1, 3)) {
       fixture.loadDirtyTable(1);
       SimulatedProcess process = fixture.cluster.startClientProcess();
@@ -232,8 +235,65 @@ class BackupConsistencyTest {
 
       assertThat(backups.createBackup(fixture, 0).getTablesList())
           .extracting(TableSummary::getName)
-          .contains(TABLE);
+          .containsExactly(TABLE, "staging");
     }
+  }
+
+  @Test
+  void tableThatIsDroppedDuringTheUploadIsRestoredAndItsFilesAreThenDeleted() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(20);
+      fixture.client.openTable(TABLE).put(Key.of("new"), Map.of("city", "Salem"));
+      SimulatedProcess process = fixture.cluster.startClientProcess();
+      AdminClient admin = fixture.cluster.connectClient(process).getAdminClient();
+      fixture.runOnNextRequest(
+          "backup.transferShard",
+          () -> process.getScheduler().startDetachedTask("drop", () -> admin.dropTable(TABLE)));
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> Duration.ofMillis(method.equals("backup.transferShard") ? 400 : 0));
+
+      backups.createBackup(fixture, 0);
+
+      assertThat(fixture.admin.listTables()).isEmpty();
+      fixture.simulation.runFor(Duration.ofMinutes(3));
+      assertThat(listSegments(fixture)).isEmpty();
+      backups.restoreBackup(fixture, RestoreOptions.newBuilder());
+      assertThat(fixture.client.openTable(TABLE).count(Filter.ALL)).isEqualTo(101);
+      assertThat(listSegments(fixture)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void cutThatWouldUseUpTheDiskReserveIsRefused() {
+    try (var fixture = new ClusterFixture(1, 1)) {
+      fixture.loadDirtyTable(1);
+      Table table = fixture.client.openTable(TABLE);
+      var random = new Random(1);
+      var bytes = new byte[100_000];
+      for (int row = 0; row < 20; row++) {
+        random.nextBytes(bytes);
+        table.put(Key.of("new" + row), Map.of("city", HexFormat.of().formatHex(bytes)));
+      }
+      SimulatedDisk disk = fixture.cluster.getDisk(0);
+      disk.setCapacityBytes(disk.getUsedBytes() + (14 << 20));
+      fixture.simulation.runFor(Duration.ofSeconds(2));
+
+      assertThatThrownBy(() -> backups.createBackup(fixture, 0)).hasMessageContaining("are full");
+
+      disk.setCapacityBytes(disk.getUsedBytes() + (60 << 20));
+      fixture.simulation.runFor(Duration.ofSeconds(2));
+      assertThat(backups.createBackup(fixture, 0).getTablesList()).hasSize(1);
+    }
+  }
+
+  private static List<String> listSegments(ClusterFixture fixture) {
+    return fixture.cluster.getDisk(0).listFiles().stream()
+        .map(Path::toString)
+        .filter(name -> name.endsWith(".segment"))
+        .toList();
   }
 
   @Test

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * The checkpoint of each table that a BACKUP or a SPLIT operation is copying. Every replica has its
- * own, but only in memory, so one that restarts may lose it. Thread-safe.
+ * own, but only in memory, so one that restarts may lose it. A backup's cut outlives the drop of
+ * its table. Thread-safe.
  */
 public final class BackupCuts {
   private final Map<Long, Cut> cutsByTableId = new ConcurrentHashMap<>();
@@ -56,6 +57,11 @@ public final class BackupCuts {
   /** Releases the table's cut if its operation has an id below {@code operationId}. */
   void releaseCutBefore(long tableId, long operationId) {
     cutsByTableId.computeIfPresent(tableId, (_, cut) -> cut.operationId < operationId ? null : cut);
+  }
+
+  /** Like {@link #releaseCutBefore}, for all tables. */
+  void releaseCutsBefore(long operationId) {
+    cutsByTableId.values().removeIf(cut -> cut.operationId < operationId);
   }
 
   Stream<String> streamFiles() {

@@ -11,8 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Refuses a shard's row writes before they fill the disks of a majority. Its replicas would stop,
- * and then nothing could be read or dropped. Thread-safe.
+ * Refuses a shard's row writes and backup cuts before they fill the disks of a majority. Its
+ * replicas would stop, and then nothing could be read or dropped. Thread-safe.
  */
 final class LogSpace {
   /** The writes in flight are in no measurement yet, and about six replicas share each disk. */
@@ -23,6 +23,15 @@ final class LogSpace {
 
   LogSpace(RaftGroup<?> group) {
     this.group = group;
+  }
+
+  /** Throws ABORTED unless every replica of a disk can flush {@code byteCount} bytes. */
+  void checkFlush(long byteCount) {
+    OptionalLong freeBytes = group.findMajorityFreeBytes();
+    if (freeBytes.isPresent()
+        && REPLICAS_PER_DISK * byteCount > DiskReserve.getCutBytes(freeBytes.getAsLong())) {
+      throw new FdRepairException(ErrorCode.ABORTED, describeFullDisks(freeBytes.getAsLong()));
+    }
   }
 
   /** Calls {@code proposer}, which appends {@code request}, or throws OVERLOADED. */
@@ -36,13 +45,15 @@ final class LogSpace {
     if (REPLICAS_PER_DISK * pendingBytes.getAndAdd(byteCount) + byteCount
         > DiskReserve.getRowWriteBytes(freeBytes.getAsLong())) {
       pendingBytes.addAndGet(-byteCount);
-      throw new FdRepairException(
-          ErrorCode.OVERLOADED,
-          "the disks of %s are full, with %d MiB free; add space or drop a table"
-              .formatted(group.getId(), freeBytes.getAsLong() >> 20));
+      throw new FdRepairException(ErrorCode.OVERLOADED, describeFullDisks(freeBytes.getAsLong()));
     }
     return CompletableFuture.completedFuture(proposer)
         .thenCompose(Supplier::get)
         .whenComplete((_, _) -> pendingBytes.addAndGet(-byteCount));
+  }
+
+  private String describeFullDisks(long freeBytes) {
+    return "the disks of %s are full, with %d MiB free; add space or drop a table"
+        .formatted(group.getId(), freeBytes >> 20);
   }
 }

@@ -269,10 +269,14 @@ public final class ShardReplica {
         () -> scheduler.startBackgroundTask("shard-read", () -> ReadScope.readVerified(task)));
   }
 
-  /** Yields the cut of a committed BACKUP, or fails with VERSION_EXPIRED. */
+  /** Yields the cut of a closed BACKUP, or fails with VERSION_EXPIRED. */
   public CompletableFuture<BackupCuts.Cut> readBackupCut(OperationAttempt backup) {
-    return readLiveTable(
-        backup.getTableId(), _ -> stateMachine.getState().getBackupCuts().getCut(backup));
+    return group.readLinearizably(() -> stateMachine.getState().getBackupCuts().getCut(backup));
+  }
+
+  /** Throws ABORTED if the disks have no space for the files that a backup's cut would write. */
+  public void checkSpaceForCut() {
+    logSpace.checkFlush(listStores().stream().mapToLong(TableStore::estimateUnflushedBytes).sum());
   }
 
   /**

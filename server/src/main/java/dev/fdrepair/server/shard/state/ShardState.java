@@ -480,7 +480,6 @@ final class ShardState implements AutoCloseable {
   private void removeTable(long tableId) {
     transactions.removeTable(tableId);
     splitCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
-    backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
     if (table != null) {
       table.store().close();
@@ -504,9 +503,8 @@ final class ShardState implements AutoCloseable {
     ShardTable table = tables.get(command.getTableId());
     if (table != null) {
       table.participant().applyRetention(command.getRetention());
-      backupCuts.releaseCutBefore(
-          command.getTableId(), command.getRetention().getOldestBackupOperationId());
     }
+    backupCuts.releaseCutsBefore(command.getRetention().getOldestBackupOperationId());
     return CommandResult.ACCEPTED;
   }
 
