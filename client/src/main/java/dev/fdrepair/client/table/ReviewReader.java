@@ -107,11 +107,17 @@ public final class ReviewReader {
 
   /** Returns the stored history of a row, with its files in the loads {@code loadOperationIds}. */
   public RowHistoryResponse readRowHistory(Key key, Collection<Long> loadOperationIds) {
-    var request =
-        RowHistoryRequest.newBuilder()
-            .setTableId(table.getTableId())
-            .setKey(CellWriter.encodeCells(key.values()))
-            .addAllLoadOperationIds(loadOperationIds);
+    return fetchRowHistory(
+        key, RowHistoryRequest.newBuilder().addAllLoadOperationIds(loadOperationIds));
+  }
+
+  /** Returns the stored history of a row, with all of its former values whole. */
+  public RowHistoryResponse readWholeRowHistory(Key key) {
+    return fetchRowHistory(key, RowHistoryRequest.newBuilder().setWholeFormerValues(true));
+  }
+
+  private RowHistoryResponse fetchRowHistory(Key key, RowHistoryRequest.Builder request) {
+    request.setTableId(table.getTableId()).setKey(CellWriter.encodeCells(key.values()));
     return table.readFollowingSplits(current ->
         table.awaitPage(
             table

@@ -186,7 +186,7 @@ final class OperationTransitions {
     }
     if (operation.getKind() == OperationKind.PURGE
         && catalog.getClusterVersion().tracksCommittedColumns()) {
-      RecoveryTransitions.recordPurge(table, operation, command.getRetryable());
+      RecoveryTransitions.recordPurge(table, operation);
     }
     if (isCommitted) {
       ReviewTransitions.recordCommit(catalog, table, operation, command.getStatistics());

@@ -4,14 +4,18 @@ import static dev.fdrepair.core.Abbreviations.ELLIPSIS;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.patch.RowPurge;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The values that only a purged row has, by column. Only the start of a long value is kept, so the
- * memory does not depend on the size of the cells. One thread uses an instance at a time.
+ * The values that only a purged row has, by column. Only the start and the hashes of a long value
+ * are kept, so the memory does not depend on the size of the cells. One thread uses an instance at
+ * a time.
  */
 public final class PurgedValues {
   static final String REDACTED_TEXT = RowPurge.REDACTED_VALUE.toString();
@@ -20,24 +24,37 @@ public final class PurgedValues {
   private static final int MAX_PREFIX_LENGTH = Abbreviations.MAX_LABEL_LENGTH / 2;
 
   private final SetMultimap<Integer, Prefix> prefixesByColumn = LinkedHashMultimap.create();
+  private final Set<Long> textHashes = new LinkedHashSet<>();
 
   /** The start of a value, which is all of it if {@code isWhole}. */
   public record Prefix(String text, boolean isWhole) {
-    public static Prefix fromValue(String value) {
+    static Prefix fromValue(String value) {
       if (value.length() <= MAX_PREFIX_LENGTH) {
         return new Prefix(value, true);
       }
       int end = value.offsetByCodePoints(MAX_PREFIX_LENGTH + 1, -1);
       return new Prefix(value.substring(0, end), false);
     }
-
-    public boolean matchesValue(String value) {
-      return isWhole ? value.equals(text) : value.startsWith(text);
-    }
   }
 
-  public void addValue(int column, Prefix prefix) {
-    prefixesByColumn.put(column, prefix);
+  /** Adds a value, and the label that abbreviates it, which ends with a hash of the whole. */
+  public void addValue(int column, String value) {
+    prefixesByColumn.put(column, Prefix.fromValue(value));
+    textHashes.add(hashText(column, value));
+    textHashes.add(
+        hashText(column, Abbreviations.abbreviateText(value, Abbreviations.MAX_LABEL_LENGTH)));
+  }
+
+  /** Adds all values that {@link ReviewMessages#truncateValue} shortens to {@code text}. */
+  public void addTruncation(int column, String text) {
+    prefixesByColumn.put(
+        column, new Prefix(ReviewMessages.findTruncatedPrefix(text).orElseThrow(), false));
+    textHashes.add(hashText(column, text));
+  }
+
+  /** Returns the {@link RowPurge#hashCell} of each value, label and truncation. */
+  public Set<Long> getTextHashes() {
+    return textHashes;
   }
 
   public Set<Integer> getColumns() {
@@ -50,7 +67,12 @@ public final class PurgedValues {
 
   /** {@code value} may be a label that abbreviates a cell. */
   boolean containsValue(int column, String value) {
-    return getValues(column).stream().anyMatch(prefix -> prefix.matchesValue(value));
+    return textHashes.contains(hashText(column, value))
+        || textHashes.contains(hashText(column, ReviewMessages.truncateValue(Value.of(value))));
+  }
+
+  private static long hashText(int column, String text) {
+    return RowPurge.hashCell(column, Value.of(text));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
@@ -149,10 +150,10 @@ final class RecoveryTransitions {
         : catalog;
   }
 
-  /** Keeps the key of a committed purge, and ends its repetition unless a retry may succeed. */
-  static void recordPurge(TableRecord.Builder table, OperationRecord purge, boolean isRetryable) {
+  /** Keeps the key of a committed purge. A missed one is repeated until its row is gone. */
+  static void recordPurge(TableRecord.Builder table, OperationRecord purge) {
     boolean isCommitted = purge.getDecision().getOutcome() == Outcome.COMMITTED;
-    if (isCommitted || !isRetryable) {
+    if (isCommitted || purge.getAbortReason().equals(AdminMethods.UNKNOWN_KEY_REASON)) {
       List<PurgeRecord> missed =
           table.getMissedPurgesList().stream()
               .filter(record -> !record.getKeyList().equals(purge.getPurgedKeyList()))

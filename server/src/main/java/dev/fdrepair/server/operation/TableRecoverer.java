@@ -5,10 +5,13 @@ import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.PurgeRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,16 +29,22 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
 
   /** The leader task. */
   public void recoverTables(Leadership leadership) {
+    Map<Long, PurgeRecord> lastPurgesByTable = new HashMap<>();
     while (true) {
       leadership
           .getCancellation()
           .await(
               controller.awaitCatalog(
                   catalog -> !listDueTables(catalog).isEmpty(), CATALOG_WAIT_TIMEOUT));
-      boolean needsRecovery =
+      // A purge that has failed, as on a full disk, would otherwise be repeated without a pause.
+      boolean needsDelay =
           listDueTables(controller.getLocalCatalog()).stream()
-              .anyMatch(table -> table.getRecoveryVersion() > 0);
-      leadership.getCancellation().sleep(needsRecovery ? START_DELAY : PURGE_DELAY);
+              .anyMatch(table ->
+                  table.getRecoveryVersion() > 0
+                      || table
+                          .getMissedPurges(0)
+                          .equals(lastPurgesByTable.get(table.getTable().getTableId())));
+      leadership.getCancellation().sleep(needsDelay ? START_DELAY : PURGE_DELAY);
       for (TableRecord table : listDueTables(controller.getLocalCatalog())) {
         if (table.getRecoveryVersion() > 0) {
           leadership
@@ -44,6 +53,7 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
                   controller.executeCommand(
                       CatalogCommand.newBuilder().setBeginRecovery(table.getTable().getName())));
         } else {
+          lastPurgesByTable.put(table.getTable().getTableId(), table.getMissedPurges(0));
           beginPurge(table, leadership);
         }
       }

@@ -48,10 +48,11 @@ public record PurgePlanner(Controller controller, FdRepairClient client) {
                     purge.getTable().getTableId(),
                     archive -> describePasses(archive, table.getSchema())))
             .addAllKey(purge.getPurgedKeyList())
+            .addAllUniqueTextHashes(values.getTextHashes())
             .setHasLogLines(finder.hasLogLines());
     for (int column : values.getColumns()) {
       for (PurgedValues.Prefix value : values.getValues(column)) {
-        long hash = PurgeFilter.hashValue(Value.of(value.text()));
+        long hash = PurgeFilter.hashPrefix(Value.of(value.text()));
         row.addUniqueValueHashes(hash).addUniqueValueColumns(column);
       }
     }

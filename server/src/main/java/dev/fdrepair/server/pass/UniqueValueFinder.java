@@ -78,12 +78,11 @@ final class UniqueValueFinder {
         }
       }
     }
-    List<CellVersions> histories =
-        table.getReviewReader().readRowHistory(key, List.of()).getCellsList();
+    List<CellVersions> histories = table.getReviewReader().readWholeRowHistory(key).getCellsList();
     for (int column = 0; column < histories.size(); column++) {
       for (CellVersion version : Iterables.skip(histories.get(column).getVersionsList(), 1)) {
         if (version.hasValue()) {
-          examineHistoryText(column, version.getValue());
+          examineCell(column, Value.of(version.getValue()));
         }
       }
     }
@@ -111,33 +110,30 @@ final class UniqueValueFinder {
     }
   }
 
+  /** Decisions show only the start of a long value, which is secret only if that is unique too. */
   private void examineCell(int column, @Nullable Value value) {
-    if (value == null) {
-      return;
-    }
-    String text = value.toString();
-    if (markExamined(column, text)
-        && !matchesOtherRow(Filter.equalTo(schema.getColumnName(column), text))) {
-      values.addValue(column, PurgedValues.Prefix.fromValue(text));
-    }
-  }
-
-  /** A history shows only the start of a long value, so that start must be unique. */
-  private void examineHistoryText(int column, String text) {
-    Optional<String> prefix = ReviewMessages.findTruncatedPrefix(text);
-    if (prefix.isEmpty()) {
-      examineCell(column, Value.of(text));
+    if (value == null || !markExamined(column, value.toString())) {
       return;
     }
     String name = schema.getColumnName(column);
-    Filter hasPrefix =
-        Filter.allOf(
-            List.of(
-                Filter.atLeast(name, prefix.get()),
-                Filter.atMost(name, prefix.get() + MAX_CHARACTER)));
-    if (markExamined(column, text) && !matchesOtherRow(hasPrefix)) {
-      values.addValue(column, new PurgedValues.Prefix(prefix.get(), false));
+    String text = value.toString();
+    String truncation = ReviewMessages.truncateValue(value);
+    Optional<String> prefix = ReviewMessages.findTruncatedPrefix(truncation);
+    if (prefix.isPresent() && !matchesOtherRow(createPrefixFilter(name, prefix.get()))) {
+      values.addTruncation(column, truncation);
+      return;
     }
+    // A history of version 8 has only the truncation, which then stands for other rows' values too.
+    boolean isSharedTruncation = prefix.isPresent() && text.equals(truncation);
+    if (!isSharedTruncation && !matchesOtherRow(Filter.equalTo(name, text))) {
+      values.addValue(column, text);
+    }
+  }
+
+  private static Filter createPrefixFilter(String columnName, String prefix) {
+    return Filter.allOf(
+        List.of(
+            Filter.atLeast(columnName, prefix), Filter.atMost(columnName, prefix + MAX_CHARACTER)));
   }
 
   /** Returns false for a cell of the key, which stays, and for one that has been examined. */

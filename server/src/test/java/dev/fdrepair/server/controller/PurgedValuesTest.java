@@ -22,7 +22,7 @@ class PurgedValuesTest {
           J. R. Miller | 'J. R...' and 'J....'           | '[purged]' and '[purged]'
           """)
   void redactsWholeAndTruncatedQuotations(String value, String message, String expectedMessage) {
-    values.addValue(1, PurgedValues.Prefix.fromValue(value));
+    values.addValue(1, value);
 
     assertThat(values.redactMessage(message)).isEqualTo(expectedMessage);
   }
@@ -30,12 +30,13 @@ class PurgedValuesTest {
   @Test
   void recognizesALongValueByABoundedPrefix() {
     String value = "x😀".repeat(300_000);
-    values.addValue(1, PurgedValues.Prefix.fromValue(value));
+    values.addValue(1, value);
     String label = Abbreviations.abbreviateText(value, Abbreviations.MAX_LABEL_LENGTH);
 
     assertThat(values.getValues(1)).allMatch(prefix -> prefix.text().length() < 1_000);
     assertThat(values.containsValue(1, label)).isTrue();
     assertThat(values.containsValue(2, label)).isFalse();
+    assertThat(values.containsValue(1, value + "y")).isFalse();
     assertThat(values.redactMessage("for '" + label + "'")).isEqualTo("for '[purged]");
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +26,17 @@ import org.jspecify.annotations.Nullable;
  * A patch without the values of a purged row. Every entry keeps its number, so the superseded flags
  * stay valid. The row's own entries have no effect on a table that lacks the row.
  *
- * @param isDryRun whether no row has ever had the patch's new values, so that they are redacted too
+ * @param isUnapplied selects the entries of a dry run, and the superseded ones. Their rows have
+ *     never had their new values, so those are redacted too.
  */
-public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, boolean isDryRun) {
+public record PatchRedaction(
+    TableFiles files, Patch patch, RowPurge purge, IntPredicate isUnapplied) {
   /** Whether the redacted patch differs from the original. */
   public boolean isNeeded() {
     if (purge.key() != null && !patch.findEntries(PrimaryKey.of(purge.key())).isEmpty()) {
       return true;
     }
-    return patch.segments().stream().anyMatch(this::hasUniqueValue)
+    return IntStream.range(0, patch.getEntryCount()).anyMatch(this::hasUniqueValue)
         || IntStream.range(0, patch.decisionBlocks().getBlockCount())
             .mapToObj(patch.decisionBlocks()::readBlock)
             .anyMatch(block -> !Arrays.equals(block, purge.decisionRedactor().apply(block)));
@@ -42,10 +45,11 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, bool
   /** Appends the redacted patch to {@code file}, and returns its metadata. */
   public SegmentFileMetadata writePatch(FramedFile.Writer file) {
     SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
+    int index = 0;
     for (Segment segment : patch.segments()) {
       var builder = new SegmentBuilder(segment.getLayout(), files.getLimits().otherSegments());
       for (int row = 0; row < segment.getRowCount(); row++) {
-        List<@Nullable Value> cells = redactEntry(segment, row);
+        List<@Nullable Value> cells = redactEntry(segment, row, index++);
         for (int column = 0; column < cells.size(); column++) {
           builder.getColumn(column).addValue(cells.get(column));
         }
@@ -61,7 +65,7 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, bool
     return metadata.setTrailingSectionCount(blockCount).build();
   }
 
-  private List<@Nullable Value> redactEntry(Segment segment, int row) {
+  private List<@Nullable Value> redactEntry(Segment segment, int row, int index) {
     List<@Nullable Value> cells = new ArrayList<>();
     for (int column = 0; column < segment.getLayout().columnCount(); column++) {
       cells.add(segment.getColumn(column).getValue(row));
@@ -72,7 +76,7 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, bool
         .forEach(vote -> vote.setLiteral(Messages.encodeValue(RowPurge.REDACTED_VALUE)));
     cells.set(PatchFormat.VOTES_COLUMN, Messages.encodeCell(votes.build()));
     if (!segment.getKey(row).values().equals(purge.key())) {
-      if (proposesUniqueValue(segment, row)) {
+      if (proposesUniqueValue(segment, row, index)) {
         cells.set(PatchFormat.NEW_VALUE_COLUMN, RowPurge.REDACTED_VALUE);
       }
       return cells;
@@ -98,21 +102,22 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, bool
     return cells;
   }
 
-  private boolean hasUniqueValue(Segment segment) {
-    return IntStream.range(0, segment.getRowCount())
-        .anyMatch(row ->
-            proposesUniqueValue(segment, row)
-                || readVotes(segment, row).getVotesList().stream()
-                    .anyMatch(vote -> isUniqueVote(segment, row, vote)));
+  private boolean hasUniqueValue(int index) {
+    Patch.Entry entry = patch.getEntry(index);
+    return proposesUniqueValue(entry.segment(), entry.row(), index)
+        || readVotes(entry.segment(), entry.row()).getVotesList().stream()
+            .anyMatch(vote -> isUniqueVote(entry.segment(), entry.row(), vote));
   }
 
-  private boolean proposesUniqueValue(Segment segment, int row) {
-    Value newValue = isDryRun ? PatchFormat.readNewValue(segment, row) : null;
+  /** It tests the value first, because {@code isUnapplied} may have to derive all flags. */
+  private boolean proposesUniqueValue(Segment segment, int row, int index) {
+    Value newValue = PatchFormat.readNewValue(segment, row);
     return newValue != null
-        && !newValue.equals(segment.getColumn(PatchFormat.OLD_VALUE_COLUMN).getValue(row))
         && purge
             .uniqueValues()
-            .containsCell(PatchFormat.readCause(segment, row).getColumn(), newValue);
+            .containsCell(PatchFormat.readCause(segment, row).getColumn(), newValue)
+        && !newValue.equals(segment.getColumn(PatchFormat.OLD_VALUE_COLUMN).getValue(row))
+        && isUnapplied.test(index);
   }
 
   /** The rewrite of a determinant has the votes of its rule's dependent. */

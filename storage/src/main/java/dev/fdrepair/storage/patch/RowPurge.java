@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.patch;
 
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -26,6 +27,11 @@ public record RowPurge(
   static final Value REDACTED_OLD_VALUE = Value.of("[purged old value]");
 
   static final Value REDACTED_NEW_VALUE = Value.of("[purged new value]");
+
+  /** Identifies a whole value in one column, on every node alike. */
+  public static long hashCell(int column, Value value) {
+    return Hashes.combineHashes(column, Hashes.hashStable(value.getBytes(), 0, value.getLength()));
+  }
 
   /** A value is unique within its column, so the same text in another column is unrelated. */
   public interface UniqueValues {

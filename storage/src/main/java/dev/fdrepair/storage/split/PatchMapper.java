@@ -8,6 +8,9 @@ import java.util.Optional;
 
 /** Derives each child's patches, which are also its rewrite logs, and their superseded flags. */
 interface PatchMapper {
+  /** Names the checkpoint to which the patches of the following calls belong. */
+  default void setManifest(ByteString manifest) {}
+
   /** Returns each child's file, which exists even if it has no entry. */
   List<String> splitPatch(String name);
 

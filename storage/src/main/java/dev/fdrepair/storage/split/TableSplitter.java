@@ -126,6 +126,7 @@ public final class TableSplitter {
    */
   public List<TableCheckpoint> splitCheckpoint(ByteString manifest) {
     StoredManifest source = ManifestReader.parseManifest(manifest);
+    patches.setManifest(manifest);
     try (var _ = files.openLease()) {
       return ReadScope.readVerified(() ->
           context.mapChildren(child -> {

@@ -20,6 +20,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.testkit.ExpectedFailure;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,6 +157,26 @@ class MissedChangeRecoveryTest {
 
     assertThat(keys).anyMatch(key -> plan.listGroupsAtRisk().contains(table.getShard(key)));
     assertThat(table.count(Filter.ALL)).isEqualTo(ROW_COUNT - keys.size());
+  }
+
+  @Test
+  void repeatedPurgeThatAbortsIsRepeatedAgain() {
+    List<Key> keys = IntStream.range(0, 12).mapToObj(row -> Key.of(Integer.toString(row))).toList();
+
+    recoverShards(() -> {
+      keys.forEach(key -> fixture.admin.purgeRow(TABLE, key.values()));
+      fixture.runOnNextRequest(
+          "shard.split",
+          () -> {
+            SimulatedDisk disk = fixture.cluster.getDisk(survivor);
+            disk.setCapacityBytes(disk.getUsedBytes() + (50 << 20));
+            fixture.simulation.schedule(
+                Duration.ofSeconds(5), () -> disk.setCapacityBytes(1L << 40));
+          });
+    });
+
+    assertThat(fixture.client.openTable(TABLE).count(Filter.ALL))
+        .isEqualTo(ROW_COUNT - keys.size());
   }
 
   @Test

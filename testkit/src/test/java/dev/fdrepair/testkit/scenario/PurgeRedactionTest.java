@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which records of other rows and of passes a purge changes, and which it leaves. */
@@ -83,9 +83,7 @@ class PurgeRedactionTest {
         .hasSize(6)
         .extracting(RewriteEntry::newValue)
         .allMatch(value -> String.valueOf(value).equals("[purged]"));
-    fixture.simulation.runFor(Duration.ofMinutes(5));
-    assertThat(StoredContent.findFiles(fixture, table.getSchema(), Pattern.compile("secret")))
-        .isEmpty();
+    checkSecretIsInNoFile(table);
   }
 
   @Test
@@ -108,24 +106,66 @@ class PurgeRedactionTest {
         .isEqualTo(reason.replaceFirst("<\\d+>[^']*", "[purged]"));
   }
 
-  @Test
-  void decisionKeepsAValueThatOnlyBeginsLikeAPurgedOne() {
-    String prefix = "x".repeat(130);
+  /** The lengths are around those at which decisions, blocks and labels shorten a value. */
+  @ParameterizedTest
+  @ValueSource(ints = {130, 300, 2_000})
+  void recordsKeepAValueThatOnlyBeginsLikeAPurgedOne(int prefixLength) {
+    String prefix = "x".repeat(prefixLength);
     Table table = loadTable("name", "zip99", prefix + "person");
     for (int index = 0; index < 5; index++) {
       table.put(Key.of("1-" + index), Map.of("city", prefix + "others"));
     }
-    Pass pass = fixture.passes.repairTable(TABLE, REPAIR);
+    Pass pass = fixture.passes.repairTable(TABLE, DRY_RUN);
+    String expectedRecords = describeLog(table, pass);
 
     fixture.admin.purgeRow(TABLE, PERSON.values());
 
-    expectFailure(
-        "[purged]",
-        () ->
-            assertThat(table.getReviewReader().readDecisions(pass, 1))
-                .singleElement()
-                .asString()
-                .doesNotContain("[purged]"));
+    assertThat(describeLog(table, pass)).isEqualTo(expectedRecords).contains("others");
+  }
+
+  /** With {@code isOverwritten}, only the row's history has the value. */
+  @ParameterizedTest
+  @CsvSource({"130, false", "300, false", "300, true", "2000, false"})
+  void noFileKeepsTheEndOfAValueThatBeginsLikeAnother(int prefixLength, boolean isOverwritten) {
+    String prefix = "x".repeat(prefixLength);
+    Table table = loadTable("name", "zip0", "city0");
+    table.put(Key.of("other"), Map.of("city", prefix + "other"));
+    fixture.admin.setRules(TABLE, "zip -> city\nprefer edits for city");
+    table.put(PERSON, Map.of("city", prefix + "secret"));
+    fixture.passes.repairTable(TABLE, DRY_RUN);
+    if (isOverwritten) {
+      table.put(PERSON, Map.of("city", "city0"));
+    }
+
+    fixture.admin.purgeRow(TABLE, PERSON.values());
+
+    checkSecretIsInNoFile(table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80})
+  void supersededRewriteLosesTheValue(int laterPassCount) {
+    Table table = loadTable("name", "zip0", "city0");
+    fixture.admin.setRules(TABLE, "zip -> city\nprefer edits for city");
+    table.put(PERSON, Map.of("city", "secret"));
+    int dryRun = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
+    for (int index = 0; index < 6; index++) {
+      table.put(Key.of("0-" + index), Map.of("city", "later"));
+    }
+    int applied = fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun)).getNumber();
+    for (int count = 0; count < laterPassCount; count++) {
+      fixture.passes.repairTable(TABLE, DRY_RUN);
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(laterPassCount));
+
+    fixture.admin.purgeRow(TABLE, PERSON.values());
+
+    assertThat(table.getRewriteLog().readPass(applied))
+        .hasSize(6)
+        .allMatch(
+            entry -> entry.superseded() && String.valueOf(entry.newValue()).equals("[purged]"));
+    assertThat(table.get(Key.of("0-0")).orElseThrow().getText("city")).isEqualTo("later");
+    checkSecretIsInNoFile(table);
   }
 
   @Test
@@ -183,10 +223,22 @@ class PurgeRedactionTest {
     return fixture.passes.getReviewState(TABLE, 0).getResolutionsList();
   }
 
-  private String describeRecords(Table table, Pass pass) {
+  private void checkSecretIsInNoFile(Table table) {
+    fixture.simulation.runFor(Duration.ofMinutes(5));
+    assertThat(StoredContent.findFiles(fixture, table.getSchema(), Pattern.compile("secret")))
+        .isEmpty();
+  }
+
+  private static String describeLog(Table table, Pass pass) {
     return List.of(
             ImmutableList.copyOf(table.getRewriteLog().readPass(pass.getNumber())),
-            ImmutableList.copyOf(table.getReviewReader().readDecisions(pass, 1)),
+            ImmutableList.copyOf(table.getReviewReader().readDecisions(pass, 1)))
+        .toString();
+  }
+
+  private String describeRecords(Table table, Pass pass) {
+    return List.of(
+            describeLog(table, pass),
             listResolutions(),
             fixture.passes.getPass(TABLE, pass.getNumber() + 1).getResolution())
         .toString();

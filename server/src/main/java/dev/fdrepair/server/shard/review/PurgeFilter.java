@@ -10,6 +10,7 @@ import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.client.table.proto.ColumnText;
 import dev.fdrepair.client.table.proto.DecisionPage;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
@@ -31,6 +32,10 @@ public final class PurgeFilter implements RowPurge.UniqueValues {
   private static final int ANY_COLUMN = -1;
 
   private final SetMultimap<Long, Integer> columnsByHash = HashMultimap.create();
+
+  /** It is empty if the sender has version 8, and then the prefixes decide. */
+  private final Set<Long> textHashes;
+
   private final ListMultimap<Integer, PurgedRow.RuleColumns> rulesByIndex;
 
   private PurgeFilter(PurgedRow row) {
@@ -39,10 +44,11 @@ public final class PurgeFilter implements RowPurge.UniqueValues {
           row.getUniqueValueHashes(index),
           row.getUniqueValueColumnsCount() == 0 ? ANY_COLUMN : row.getUniqueValueColumns(index));
     }
+    textHashes = Set.copyOf(row.getUniqueTextHashesList());
     rulesByIndex = Multimaps.index(row.getRulesList(), PurgedRow.RuleColumns::getIndex);
   }
 
-  public static long hashValue(Value value) {
+  public static long hashPrefix(Value value) {
     return Hashes.hashStable(value.getBytes(), 0, Math.min(value.getLength(), HASHED_PREFIX_BYTES));
   }
 
@@ -59,7 +65,15 @@ public final class PurgeFilter implements RowPurge.UniqueValues {
 
   @Override
   public boolean containsCell(int column, Value value) {
-    Set<Integer> columns = columnsByHash.get(hashValue(value));
+    return containsPrefix(column, value)
+        && (textHashes.isEmpty()
+            || textHashes.contains(RowPurge.hashCell(column, value))
+            || textHashes.contains(
+                RowPurge.hashCell(column, Value.of(ReviewMessages.truncateValue(value)))));
+  }
+
+  private boolean containsPrefix(int column, Value value) {
+    Set<Integer> columns = columnsByHash.get(hashPrefix(value));
     return columns.contains(column) || columns.contains(ANY_COLUMN);
   }
 
@@ -75,7 +89,7 @@ public final class PurgeFilter implements RowPurge.UniqueValues {
   private boolean containsRuleCell(
       int ruleIndex, Value value, Function<PurgedRow.RuleColumns, Stream<Integer>> columnSelector) {
     List<PurgedRow.RuleColumns> rules = rulesByIndex.get(ruleIndex);
-    return columnsByHash.containsKey(hashValue(value))
+    return columnsByHash.containsKey(hashPrefix(value))
         && (rules.isEmpty()
             || rules.stream()
                 .flatMap(columnSelector)
@@ -90,9 +104,24 @@ public final class PurgeFilter implements RowPurge.UniqueValues {
       throw new FdRepairException(ErrorCode.CORRUPT_DATA, "a decision block is malformed", failure);
     }
     List<DecisionRecord> redacted = decisions.stream().map(this::redactDecision).toList();
-    return redacted.equals(decisions)
+    return redacted.equals(decisions) && decisions.stream().noneMatch(this::canHideValue)
         ? block
         : DecisionPage.newBuilder().addAllDecisions(redacted).build().toByteArray();
+  }
+
+  /**
+   * A block can have more of a value than the truncation that its record shows, and the rest can be
+   * what distinguishes a purged value. A block that is written from the records has only the
+   * truncation.
+   */
+  private boolean canHideValue(DecisionRecord decision) {
+    return Stream.concat(
+            decision.getKeyList().stream(),
+            Stream.concat(decision.getChosenList().stream(), decision.getSecondBestList().stream())
+                .map(ColumnText::getValue))
+        .anyMatch(text ->
+            ReviewMessages.findTruncatedPrefix(text).isPresent()
+                && columnsByHash.containsKey(hashPrefix(Value.of(text))));
   }
 
   private DecisionRecord redactDecision(DecisionRecord decision) {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +52,14 @@ public record RowHistoryService(
               List<Value> key = CellReader.decodeKey(request.getKey(), schema.keyColumns().size());
               RowChangeLog changes = table.store().openChangeLog();
               return () ->
-                  describeRow(changes, schema, key, request.getLoadOperationIdsList())
+                  describeRow(changes, schema, key, request)
                       .setLogicalTime(table.participant().toTableTime(clock.getTime()))
                       .build();
             });
   }
 
   private RowHistoryResponse.Builder describeRow(
-      RowChangeLog changes, Schema schema, List<Value> key, List<Long> loadIds) {
+      RowChangeLog changes, Schema schema, List<Value> key, RowHistoryRequest request) {
     RowHistoryResponse.Builder response =
         RowHistoryResponse.newBuilder().setTimeMillis(scheduler.getCurrentTimeMillis());
 
@@ -66,13 +67,21 @@ public record RowHistoryService(
     if (row == null) {
       return response;
     }
-    Map<Long, RowChange> changesByTime = findLoadChanges(changes, key, loadIds);
+    Map<Long, RowChange> changesByTime =
+        findLoadChanges(changes, key, request.getLoadOperationIdsList());
+    // A history retains no long former value, so whole ones keep the response small.
+    Function<Value, String> formatter =
+        value ->
+            request.getWholeFormerValues() && !CellHistory.isTooLong(value)
+                ? value.toString()
+                : ReviewMessages.truncateValue(value);
     for (int column = 0; column < schema.getColumnCount(); column++) {
       CellVersions.Builder cell =
           listVersions(
               row.getCellHistory(column),
               row.getValue(column),
-              row.getHistory().hasAllChanges(column));
+              row.getHistory().hasAllChanges(column),
+              formatter);
       for (CellVersion.Builder version : cell.getVersionsBuilderList()) {
         RowChange change = changesByTime.get(version.getLogicalTime());
         if (change != null && getFileNumber(change, column) != RowChange.UNKNOWN_FILE) {
@@ -116,14 +125,18 @@ public record RowHistoryService(
   }
 
   private static CellVersions.Builder listVersions(
-      CellHistory history, @Nullable Value currentValue, boolean hasAllChanges) {
+      CellHistory history,
+      @Nullable Value currentValue,
+      boolean hasAllChanges,
+      Function<Value, String> formatter) {
     CellVersions.Builder cell = CellVersions.newBuilder();
     List<CellChange> changes = history.changes();
     changes.forEach(change ->
-        cell.addVersions(createVersion(change.newValue(), change.origin(), change.time())));
+        cell.addVersions(
+            createVersion(change.newValue(), change.origin(), change.time(), formatter)));
     if (changes.isEmpty() && !hasAllChanges) {
       // A history retains the last change of each origin, so the forgotten ones were loads.
-      cell.addVersions(createVersion(currentValue, CellOrigin.LOAD, /* time= */ 0));
+      cell.addVersions(createVersion(currentValue, CellOrigin.LOAD, /* time= */ 0, formatter));
     }
     boolean isComplete =
         hasAllChanges && (changes.isEmpty() || history.isOldValueKnown(changes.size() - 1));
@@ -131,14 +144,17 @@ public record RowHistoryService(
     Value insertedValue = changes.isEmpty() ? currentValue : changes.getLast().oldValue();
     return cell.addVersions(
         createVersion(
-                isComplete ? insertedValue : null, history.insertOrigin(), history.insertTime())
+                isComplete ? insertedValue : null,
+                history.insertOrigin(),
+                history.insertTime(),
+                formatter)
             .setIsValueUnknown(!isComplete));
   }
 
   private static CellVersion.Builder createVersion(
-      @Nullable Value value, CellOrigin origin, long time) {
+      @Nullable Value value, CellOrigin origin, long time, Function<Value, String> formatter) {
     CellVersion.Builder version =
         CellVersion.newBuilder().setOrigin(origin.name()).setLogicalTime(time);
-    return value == null ? version : version.setValue(ReviewMessages.truncateValue(value));
+    return value == null ? version : version.setValue(formatter.apply(value));
   }
 }
