@@ -170,7 +170,8 @@ public final class InputFiles implements RowSource {
   public ByteString finishReading() {
     checkUnmodified();
     ReadReport.Builder report = ReadReport.newBuilder();
-    files.forEach(file -> report.addAllNotices(file.getRowNotices()));
+    files.forEach(file ->
+        report.addAllNotices(file.getRowNotices()).mergeEscapeEvidence(file.getEscapeEvidence()));
     return report.build().toByteString();
   }
 

@@ -9,6 +9,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.RowWriter;
+import dev.fdrepair.formats.parquet.ArrowConversion;
 import dev.fdrepair.formats.parquet.ArrowSchemas;
 import dev.fdrepair.formats.parquet.CategoricalRowWriter;
 import dev.fdrepair.formats.parquet.Categories;
@@ -253,7 +254,23 @@ public final class ParquetRewrite implements FileFormat {
         categoriesByColumn.isEmpty()
             ? ParquetFormat.createTypedWriter(file, types, ParquetFormat.UNLIMITED_ROW_GROUP_BYTES)
             : new CategoricalRowWriter(file, types, categoriesByColumn);
-    return writer.mapRows(cells -> Lists.<Integer, @Nullable Value>transform(columns, cells::get));
+    Map<Integer, ArrowConversion> conversionsByColumn = new HashMap<>();
+    encodedTypes.forEach((column, type) ->
+        sources.stream()
+            .flatMap(source -> source.findArrowField(column, type).stream())
+            .findFirst()
+            .flatMap(field -> ArrowConversion.findConversion(field, type))
+            .ifPresent(conversion -> conversionsByColumn.put(column, conversion)));
+    return writer.mapRows(cells ->
+        Lists.<Integer, @Nullable Value>transform(
+            columns,
+            column -> {
+              Value cell = cells.get(column);
+              ArrowConversion conversion = conversionsByColumn.get(column);
+              return cell == null || conversion == null
+                  ? cell
+                  : conversion.parseCell(cell, columnNames.get(column));
+            }));
   }
 
   @Override

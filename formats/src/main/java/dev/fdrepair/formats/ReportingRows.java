@@ -7,6 +7,7 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.csv.CsvFile;
 import dev.fdrepair.formats.proto.ReadReport;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +42,9 @@ public final class ReportingRows extends ForwardingRows {
   @Override
   public ByteString finishReading() {
     ByteString report = source.finishReading();
-    reportListener.accept(parseReport(report));
+    ReadReport content = parseReport(report);
+    CsvFile.checkEscapeScope(content.getEscapeEvidence());
+    reportListener.accept(content);
     return report;
   }
 }

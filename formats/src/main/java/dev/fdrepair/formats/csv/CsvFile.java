@@ -9,6 +9,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.TableFile;
+import dev.fdrepair.formats.proto.EscapeEvidence;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class CsvFile implements TableFile {
   private final LongAccumulator firstUnescapedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   private boolean suggestsQuotedScope;
+  private boolean suggestsAllScope;
 
   public CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -138,7 +140,7 @@ public final class CsvFile implements TableFile {
     }
     EscapedLines escapedLines = handler.getEscapedLines();
     if (escapedLines != null && needsEscapeScope()) {
-      checkEscapeScope(escapedLines.getScopeEvidence(), range.precedingLineCount());
+      addEscapeEvidence(escapedLines.getScopeEvidence(), range.precedingLineCount());
     }
   }
 
@@ -193,6 +195,28 @@ public final class CsvFile implements TableFile {
         .toList();
   }
 
+  @Override
+  public synchronized EscapeEvidence getEscapeEvidence() {
+    long line = firstUnescapedLine.get();
+    return EscapeEvidence.newBuilder()
+        .setAmbiguousLocation(line == Long.MAX_VALUE ? "" : input.describeLine(line))
+        .setSuggestsQuotedScope(suggestsQuotedScope)
+        .setSuggestsAllScope(suggestsAllScope)
+        .build();
+  }
+
+  /**
+   * Throws INVALID_INPUT if the {@code evidence} of a whole input leaves two readings of a line.
+   */
+  public static void checkEscapeScope(EscapeEvidence evidence) {
+    if (!evidence.getAmbiguousLocation().isEmpty()
+        && (evidence.getSuggestsQuotedScope() || !evidence.getSuggestsAllScope())) {
+      throw FileErrors.createError(
+          evidence.getAmbiguousLocation(),
+          "an escape character in an unquoted field can be literal or not" + ESCAPE_SCOPE_HINT);
+    }
+  }
+
   private Optional<String> describeFirstLine(LongAccumulator firstLine, String notice) {
     long line = firstLine.get();
     return line == Long.MAX_VALUE
@@ -209,17 +233,17 @@ public final class CsvFile implements TableFile {
         && !input.options().hasOption(CsvOptions.ESCAPE_SCOPE);
   }
 
-  /** Of two ranges that are ambiguous only together, the one that ends later refuses the file. */
-  private synchronized void checkEscapeScope(
+  /** No other range can outweigh a sign of the quoted scope, so that fails without reading them. */
+  private synchronized void addEscapeEvidence(
       EscapeScopeEvidence evidence, long precedingLineCount) {
+    int fieldCount = header.fields().size();
     evidence
-        .findAmbiguousLine(header.fields().size())
+        .findAmbiguousLine(fieldCount)
         .ifPresent(line -> firstUnescapedLine.accumulate(precedingLineCount + line));
     suggestsQuotedScope |= evidence.suggestsQuotedScope();
-    if (suggestsQuotedScope && firstUnescapedLine.get() != Long.MAX_VALUE) {
-      throw FileErrors.createError(
-          input.describeLine(firstUnescapedLine.get()),
-          "an escape character in an unquoted field can be literal or not" + ESCAPE_SCOPE_HINT);
+    suggestsAllScope |= evidence.suggestsAllScope(fieldCount);
+    if (suggestsQuotedScope) {
+      checkEscapeScope(getEscapeEvidence());
     }
   }
 

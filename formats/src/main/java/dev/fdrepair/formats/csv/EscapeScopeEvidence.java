@@ -61,20 +61,34 @@ final class EscapeScopeEvidence {
   }
 
   /**
-   * Returns a record that would differ if escapes applied only between quotes, unless that reading
-   * is invalid: Spark quotes a cell with a quote, and an escaped separator changes a field count.
+   * Returns a record that would differ if escapes applied only between quotes, if that is valid.
    */
   OptionalLong findAmbiguousLine(int fieldCount) {
-    boolean canEndLines = fieldCount == 1 || endsWithEscapedLineBreak;
-    boolean needsEscapedSeparator =
-        !hasBadRow
-            && (hasEscapedDelimiter || (firstEscapedLineBreakLine.isPresent() && !canEndLines));
-    if (hasEscapedQuote || needsEscapedSeparator) {
+    if (excludesQuotedScope(fieldCount)) {
       return OptionalLong.empty();
     }
-    return firstDoubledEscapeLine.isEmpty() && canEndLines
+    return firstDoubledEscapeLine.isEmpty() && canEndLines(fieldCount)
         ? firstEscapedLineBreakLine
         : firstDoubledEscapeLine;
+  }
+
+  /**
+   * Whether the range is valid only as a dump, or the user has stated a dump's NULL, such as \N.
+   */
+  boolean suggestsAllScope(int fieldCount) {
+    return excludesQuotedScope(fieldCount) || dialect.nullValue().indexOf(dialect.escape()) == 0;
+  }
+
+  /** Spark quotes a cell with a quote, and an escaped separator changes a field count. */
+  private boolean excludesQuotedScope(int fieldCount) {
+    return hasEscapedQuote
+        || (!hasBadRow
+            && (hasEscapedDelimiter
+                || (firstEscapedLineBreakLine.isPresent() && !canEndLines(fieldCount))));
+  }
+
+  private boolean canEndLines(int fieldCount) {
+    return fieldCount == 1 || endsWithEscapedLineBreak;
   }
 
   /** Whether the range has something that a dump with escapes in unquoted fields lacks. */

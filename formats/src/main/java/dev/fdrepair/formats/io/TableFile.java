@@ -1,6 +1,7 @@
 package dev.fdrepair.formats.io;
 
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.formats.proto.EscapeEvidence;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -19,5 +20,10 @@ public interface TableFile extends RowSource {
   /** Like {@link #getNotices}, for the splits that have been read. */
   default List<String> getRowNotices() {
     return List.of();
+  }
+
+  /** Returns the evidence of the splits that have been read. */
+  default EscapeEvidence getEscapeEvidence() {
+    return EscapeEvidence.getDefaultInstance();
   }
 }

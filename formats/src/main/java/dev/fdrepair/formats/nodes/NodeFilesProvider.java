@@ -15,8 +15,10 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.DownloadedRows;
 import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.ReportingRows;
+import dev.fdrepair.formats.csv.CsvFile;
 import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.io.InputPath;
+import dev.fdrepair.formats.proto.EscapeEvidence;
 import dev.fdrepair.formats.proto.FileAssignment;
 import dev.fdrepair.formats.proto.FileListing;
 import dev.fdrepair.formats.proto.ReadReport;
@@ -45,6 +47,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
   public static NodeSource createSource(
       List<FileAssignment> assignments, CsvOptions options, Consumer<ReadReport> reportListener) {
     Map<String, String> arguments = new TreeMap<>(options.arguments());
+    EscapeEvidence.Builder evidence = EscapeEvidence.newBuilder();
     return new NodeSource(
         NAME,
         arguments,
@@ -56,11 +59,17 @@ public final class NodeFilesProvider implements RowSourceProvider {
                 ASSIGNMENT,
                 Base64.getEncoder()
                     .encodeToString(assignments.get(part % assignments.size()).toByteArray())),
-        (report, part) ->
-            reportListener.accept(
-                addNodeId(
-                    ReportingRows.parseReport(report),
-                    assignments.get(part).getListing().getNodeId())));
+        (encodedReport, part) -> {
+          ReadReport report =
+              addNodeId(
+                  ReportingRows.parseReport(encodedReport),
+                  assignments.get(part).getListing().getNodeId());
+          evidence.mergeFrom(report.getEscapeEvidence());
+          if (part == assignments.size() - 1) {
+            CsvFile.checkEscapeScope(evidence.build());
+          }
+          reportListener.accept(report);
+        });
   }
 
   static boolean hasNodeVariable(String path) {
@@ -116,6 +125,12 @@ public final class NodeFilesProvider implements RowSourceProvider {
     report
         .getNoticesList()
         .forEach(notice -> result.addNotices(NodeListings.prefixNode(nodeId, notice)));
+    String location = report.getEscapeEvidence().getAmbiguousLocation();
+    if (!location.isEmpty()) {
+      result
+          .getEscapeEvidenceBuilder()
+          .setAmbiguousLocation(NodeListings.prefixNode(nodeId, location));
+    }
     return result.build();
   }
 

@@ -62,7 +62,7 @@ public record ParquetCodec(
     Function<ColumnReader, Value> reader,
     BiConsumer<RecordConsumer, Value> writer,
     @Nullable UnaryOperator<String> canonicalizer) {
-  private static final String BINARY_PREFIX = "\\x";
+  static final String BINARY_PREFIX = "\\x";
   private static final int INT96_BYTES = 12;
 
   /** Returns the codec of {@code type}. An unknown annotation falls to the physical type. */

@@ -171,8 +171,25 @@ public final class ParquetFile implements TableFile {
   /** Returns the conversion of any text of a value of {@code column} to the text that is read. */
   public Optional<UnaryOperator<String>> findCanonicalizer(int column) {
     return getType(column) instanceof PrimitiveType type && !type.isRepetition(Repetition.REPEATED)
-        ? Optional.ofNullable(columnTypes.get(column).createCodec(type).canonicalizer())
+        ? Optional.ofNullable(
+            convertCodec(column, columnTypes.get(column).createCodec(type)).canonicalizer())
         : Optional.empty();
+  }
+
+  private ParquetCodec convertCodec(int column, ParquetCodec codec) {
+    Type type = getType(column);
+    if (!ArrowConversion.canApplyTo(type)) {
+      return codec;
+    }
+    try {
+      return findArrowField(column)
+          .flatMap(field -> ArrowConversion.findConversion(field, type))
+          .map(conversion -> conversion.convertCodec(codec))
+          .orElse(codec);
+    } catch (FdRepairException _) {
+      // A Parquet file is complete without its Arrow schema, which may have types of a later Arrow.
+      return codec;
+    }
   }
 
   private List<Field> parseArrowFields() {
@@ -296,15 +313,18 @@ public final class ParquetFile implements TableFile {
     for (int column = 0; column < schema.getFieldCount(); column++) {
       ParquetColumnTypes types = columnTypes.get(column);
       long factor = getDurationFactor(column);
+      int fieldIndex = column;
       var field =
           new ParquetField(
               getType(column),
               type ->
                   calendar.restrictCodec(
-                      types
-                          .getLeafTypes(descriptors.next())
-                          .createCodec(type)
-                          .multiplyIntegers(factor),
+                      convertCodec(
+                          fieldIndex,
+                          types
+                              .getLeafTypes(descriptors.next())
+                              .createCodec(type)
+                              .multiplyIntegers(factor)),
                       type));
       columns.add(
           new FieldReader(

@@ -60,11 +60,15 @@ final class ParquetWriteSupport extends WriteSupport<List<@Nullable Value>> {
         | IllegalArgumentException
         | ArithmeticException
         | DateTimeException failure) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "the value '%s' does not fit the Parquet column \"%s\"; write CSV instead"
-              .formatted(cell, schema.getType(column)),
-          failure);
+      throw createMisfitError(cell, schema.getType(column).toString(), failure);
     }
+  }
+
+  static FdRepairException createMisfitError(Value cell, String column, Exception cause) {
+    return new FdRepairException(
+        ErrorCode.INVALID_INPUT,
+        "the value '%s' does not fit the Parquet column \"%s\"; write CSV instead"
+            .formatted(cell, column),
+        cause);
   }
 }

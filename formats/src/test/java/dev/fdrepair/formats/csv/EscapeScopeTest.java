@@ -1,20 +1,29 @@
 package dev.fdrepair.formats.csv;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.formats.InputFiles;
+import dev.fdrepair.formats.ReportingRows;
 import dev.fdrepair.formats.csv.CsvOptions.EscapeScope;
+import dev.fdrepair.formats.nodes.NodeFilesProvider;
+import dev.fdrepair.formats.proto.FileAssignment;
+import dev.fdrepair.formats.proto.ReadReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks escapes outside quotes, which Spark and MySQL read differently. The escape is ^. */
@@ -56,33 +65,55 @@ class EscapeScopeTest {
   }
 
   /** Each node of {@code --on-nodes} opens a shared file by itself, and reads only some ranges. */
-  @Test
-  void evidenceOfAllReadersCounts() throws IOException {
-    String rows = "1,\"a,b\"\n2,plain\n3,^^host\n";
-    List<CsvFile> readers = new ArrayList<>();
-    for (int count = openFile(rows, null, 1).getSplitCount(); count > 0; count--) {
-      readers.add(openFile(rows, null, 1));
-    }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"\"a,b\"|^N|true", "plain||true", "plain|^N|false", "a^,b||false"})
+  void evidenceOfAllNodesCounts(String otherCell, @Nullable String nullValue, boolean isRefused)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("input.csv"), "id,path\n1,^^host\n2,plain\n3," + otherCell + "\n");
+    CsvOptions options =
+        CsvOptions.DEFAULT
+            .withOption(CsvOptions.ESCAPE, '^')
+            .withOption(CsvOptions.NULL_VALUE, nullValue);
+    int nodeCount = new CsvFile(file, options, 1).getSplitCount();
+    NodeSource source =
+        NodeFilesProvider.createSource(
+            Collections.nCopies(nodeCount, FileAssignment.getDefaultInstance()), options, _ -> {});
 
-    expectFailure(
-        "Expecting code to raise a throwable",
-        () ->
-            assertThatThrownBy(() -> {
-              for (int split = 0; split < readers.size(); split++) {
-                readers.get(split).readSplit(split, (_, _, _, _) -> {});
-              }
-            }));
+    Throwable failure =
+        catchThrowable(() -> {
+          for (int node = 0; node < nodeCount; node++) {
+            var reader = new CsvFile(file, options, 1);
+            reader.readSplit(node, (_, _, _, _) -> {});
+            ReadReport report =
+                ReadReport.newBuilder().setEscapeEvidence(reader.getEscapeEvidence()).build();
+            source.reportListener().accept(report.toByteString(), node);
+          }
+        });
+
+    if (isRefused) {
+      assertThat(failure).hasMessageContainingAll("input.csv:2:", "--escape-scope quoted");
+    } else {
+      assertThat(failure).isNull();
+    }
   }
 
   @Test
   void dumpNeedsNoScope() throws IOException {
-    CsvFile provenDump = openFile("a^,b,^^host^dir\n", null, 1000);
-    assertThat(readCells(provenDump)).containsExactly("a,b", "^host^dir");
-    assertThat(provenDump.getRowNotices()).isEmpty();
+    assertThat(loadFiles(null, "a^,b,^^host^dir\n")).containsExactly("a,b", "^host^dir");
+    assertThat(loadFiles("^N", "a^tb,C:^^dir\n")).containsExactly("a^tb", "C:^dir");
+    assertThat(loadFiles(null, "1,^^host\n", "2,a^,b\n")).containsExactly("1", "^host", "2", "a,b");
+  }
 
-    CsvFile likelyDump = openFile("a^tb,C:^^dir\n", null, 1000);
-    assertThat(readCells(likelyDump)).containsExactly("a^tb", "C:^dir");
-    assertThat(likelyDump.getRowNotices()).singleElement().asString().contains("--escape-scope");
+  @Test
+  void doubledEscapeNeedsASignOfADumpAndNoneOfSparkInAnyFile() {
+    assertThatThrownBy(() -> loadFiles(null, "1,^^host\n"))
+        .hasMessageContainingAll("0.csv:2:", "--escape-scope");
+    assertThatThrownBy(() -> loadFiles("^N", "1,^^host\n", "2,\"a,b\"\n"))
+        .hasMessageContainingAll("0.csv:2:", "--escape-scope");
   }
 
   @Test
@@ -101,7 +132,23 @@ class EscapeScopeTest {
         splitBytes);
   }
 
-  private static List<String> readCells(CsvFile file) {
+  private List<String> loadFiles(@Nullable String nullValue, String... rowsByFile)
+      throws IOException {
+    List<Path> paths = new ArrayList<>();
+    for (String rows : rowsByFile) {
+      paths.add(Files.writeString(directory.resolve(paths.size() + ".csv"), "id,path\n" + rows));
+    }
+    CsvOptions options =
+        CsvOptions.DEFAULT
+            .withOption(CsvOptions.ESCAPE, '^')
+            .withOption(CsvOptions.NULL_VALUE, nullValue);
+    var source = new ReportingRows(new InputFiles(paths, options), _ -> {});
+    List<String> cells = readCells(source);
+    var _ = source.finishReading();
+    return cells;
+  }
+
+  private static List<String> readCells(RowSource file) {
     List<String> cells = new ArrayList<>();
     for (int split = 0; split < file.getSplitCount(); split++) {
       file.readSplit(

@@ -54,6 +54,9 @@ import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -458,6 +461,72 @@ class ParquetFileTest {
     assertThat(field.getDictionary().isOrdered()).isTrue();
   }
 
+  /** The numbers and their texts are those of pandas 3.0. */
+  @ParameterizedTest
+  @CsvSource({
+    "Y-JUN, 56, 2026",
+    "Q-MAR, 227, 2026Q4",
+    "Q-DEC, -1, 1969Q4",
+    "2M, 672, 2026-01",
+    "W-SUN, 2927, 2026-01-26/2026-02-01",
+    "W-WED, 2927, 2026-01-29/2026-02-04",
+    "B, 14632, 2026-02-02",
+    "D, 20484, 2026-01-31",
+    "h, 491624, 2026-01-31 08:00",
+    "min, 29497470, 2026-01-31 08:30",
+    "s, 1769848215, 2026-01-31 08:30:15",
+    "ns, 1769848215123456789, 2026-01-31 08:30:15.123456789"
+  })
+  void pandasPeriodIsReadAndWrittenAsItsText(String frequency, long number, String text)
+      throws SQLException, IOException {
+    Map<String, String> metadata =
+        Map.of(
+            "ARROW:extension:name",
+            "pandas.period",
+            "ARROW:extension:metadata",
+            "{\"freq\": \"%s\"}".formatted(frequency));
+    var type = new FieldType(true, new ArrowType.Int(Long.SIZE, true), null, metadata);
+    String options =
+        "snappy, KV_METADATA {'ARROW:schema': '%s'}"
+            .formatted(
+                ArrowSchemas.encodeSchema(List.of(new Field("v", type, List.of())), Map.of()));
+    Path file =
+        Files.move(
+            writeWithDuckDb("SELECT %d::BIGINT AS v".formatted(number), options),
+            directory.resolve("a.parquet"));
+
+    assertThat(readRows(file).getLast()).containsExactly(text);
+    assertThat(readWithDuckDb(replaceCells(text))).containsExactly("BIGINT " + number);
+    assertThatThrownBy(() -> replaceCells("January")).hasMessageContaining("does not fit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, feffffffffffffffffffffffffffffff, -2",
+    "false, feffffffffffffffffffffffffffffff, 340282366920938463463374607431768211454",
+    "true, c0ba8a3cd56204000000000000000000, 1234567890123456"
+  })
+  void polarsInt128IsReadAndWrittenAsANumber(boolean isSigned, String hexText, String text)
+      throws IOException {
+    Path file = directory.resolve("a.parquet");
+    Type type = Types.optional(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY).length(16).named("v");
+    Path plainFile = directory.resolve("plain");
+    try (RowWriter writer = ParquetFormat.createTypedWriter(plainFile, List.of(type), 1024)) {
+      writer.writeRow(List.of(Value.of("\\x" + hexText)));
+    }
+    Field field = Field.nullable("v", new ArrowType.Int(128, isSigned));
+    try (ParquetFileWriter writer = createParquetWriter(file, new MessageType("table", type))) {
+      writer.start();
+      writer.appendFile(new LocalInputFile(plainFile));
+      writer.end(
+          Map.of(ArrowSchemas.METADATA_KEY, ArrowSchemas.encodeSchema(List.of(field), Map.of())));
+    }
+
+    assertThat(readRows(file).getLast()).containsExactly(text);
+    assertThat(readRows(replaceCells(text)).getLast()).containsExactly(text);
+    assertThatThrownBy(() -> replaceCells("9".repeat(39))).hasMessageContaining("does not fit");
+  }
+
   @Test
   void givesNoticeOfANamedRangeIndex() throws SQLException {
     Path file =
@@ -496,12 +565,13 @@ class ParquetFileTest {
     FileFormat format =
         ParquetRewrite.chooseFormat(
             FileFormats.PARQUET, input, List.of(0), input.getColumnNames(), Set.of(0), _ -> true);
-    Path part = directory.resolve(text + ".part");
+    String name = text.replace('/', '_');
+    Path part = directory.resolve(name + ".part");
     try (RowWriter writer = format.createWriter(part, input.getColumnNames())) {
       input.readSplit(0, (_, _, _, _) -> writer.writeRow(List.of(Value.of(text))));
     }
-    format.mergeFiles(List.of(part), directory.resolve(text + ".parquet"), input.getColumnNames());
-    return directory.resolve(text + ".parquet");
+    format.mergeFiles(List.of(part), directory.resolve(name + ".parquet"), input.getColumnNames());
+    return directory.resolve(name + ".parquet");
   }
 
   private static int readIndexWidth(Path file) {
