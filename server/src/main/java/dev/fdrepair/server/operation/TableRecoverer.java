@@ -5,7 +5,6 @@ import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
-import dev.fdrepair.server.controller.proto.PurgeRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;
 import java.util.Comparator;
@@ -29,7 +28,7 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
 
   /** The leader task. */
   public void recoverTables(Leadership leadership) {
-    Map<Long, PurgeRecord> lastPurgesByTable = new HashMap<>();
+    Map<Long, Long> lastPurgeIdsByTable = new HashMap<>();
     while (true) {
       leadership
           .getCancellation()
@@ -41,9 +40,8 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
           listDueTables(controller.getLocalCatalog()).stream()
               .anyMatch(table ->
                   table.getRecoveryVersion() > 0
-                      || table
-                          .getMissedPurges(0)
-                          .equals(lastPurgesByTable.get(table.getTable().getTableId())));
+                      || table.getMissedPurges(0).getOperationId()
+                          == lastPurgeIdsByTable.getOrDefault(table.getTable().getTableId(), 0L));
       leadership.getCancellation().sleep(needsDelay ? START_DELAY : PURGE_DELAY);
       for (TableRecord table : listDueTables(controller.getLocalCatalog())) {
         if (table.getRecoveryVersion() > 0) {
@@ -53,7 +51,8 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
                   controller.executeCommand(
                       CatalogCommand.newBuilder().setBeginRecovery(table.getTable().getName())));
         } else {
-          lastPurgesByTable.put(table.getTable().getTableId(), table.getMissedPurges(0));
+          lastPurgeIdsByTable.put(
+              table.getTable().getTableId(), table.getMissedPurges(0).getOperationId());
           beginPurge(table, leadership);
         }
       }
