@@ -1,20 +1,42 @@
 package dev.fdrepair.server.membership;
 
 import dev.fdrepair.client.controller.ShardMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Measures how much the replicas of a group depend on common zones and hosts. */
-record FailureDomains(ShardMap shardMap) {
+final class FailureDomains {
   /** Exceeds the replica count of any group, so that one shared zone outweighs all shared hosts. */
   private static final int ZONE_WEIGHT = 16;
+
+  /** These are indexed by node id. A plan for 1,000 nodes compares millions of pairs. */
+  private final int[] zoneIndexes;
+
+  private final int[] hostIndexes;
+
+  FailureDomains(ShardMap shardMap) {
+    zoneIndexes = indexNames(shardMap, shardMap::getZone);
+    hostIndexes = indexNames(shardMap, node -> shardMap.getAddress(node).host());
+  }
+
+  private static int[] indexNames(ShardMap shardMap, IntFunction<String> nameLookup) {
+    Map<String, Integer> indexesByName = new HashMap<>();
+    return IntStream.range(0, shardMap.getNextNodeId())
+        .map(node -> indexesByName.computeIfAbsent(nameLookup.apply(node), _ -> node))
+        .toArray();
+  }
 
   /** Returns a cost for the zone and the host that {@code node} shares with {@code others}. */
   int computeSharing(int node, List<Integer> others) {
     int cost = 0;
-    for (int other : others) {
+    for (int index = 0; index < others.size(); index++) {
+      int other = others.get(index);
       if (other != node) {
-        cost += shardMap.getZone(other).equals(shardMap.getZone(node)) ? ZONE_WEIGHT : 0;
-        cost += shardMap.getAddress(other).host().equals(shardMap.getAddress(node).host()) ? 1 : 0;
+        cost += zoneIndexes[other] == zoneIndexes[node] ? ZONE_WEIGHT : 0;
+        cost += hostIndexes[other] == hostIndexes[node] ? 1 : 0;
       }
     }
     return cost;

@@ -27,10 +27,22 @@ final class LeaderBalancer {
     boolean hasChanged = true;
     while (hasChanged) {
       hasChanged = false;
+      int minCount = balancer.findMinLeaderCount();
       for (int node : List.copyOf(balancer.shardsByLeader.keySet())) {
-        hasChanged |= balancer.shiftLeaderFrom(node);
+        // A search that cannot succeed would visit all shards.
+        if (balancer.shardsByLeader.get(node).size() > minCount + 1) {
+          hasChanged |= balancer.shiftLeaderFrom(node);
+        }
       }
     }
+  }
+
+  private int findMinLeaderCount() {
+    return nodesByShard.values().stream()
+        .flatMap(List::stream)
+        .mapToInt(node -> shardsByLeader.get(node).size())
+        .min()
+        .orElse(0);
   }
 
   /**

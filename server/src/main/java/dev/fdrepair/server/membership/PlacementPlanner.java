@@ -144,12 +144,15 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
                 !nodes.contains(node)
                     && getHealth(node) == NodeHealth.DOWN
                     && !shardMap.isInMaintenance(node));
-    if (awaitsTarget || !nodes.stream().allMatch(this::isRunning)) {
+    List<Integer> evictedNodes =
+        nodes.stream()
+            .filter(node -> getHealth(node) == NodeHealth.SLOW || isLeaving(node))
+            .toList();
+    if (evictedNodes.isEmpty() || awaitsTarget || !nodes.stream().allMatch(this::isRunning)) {
       return Optional.empty();
     }
     var domains = new FailureDomains(shardMap);
-    return nodes.stream()
-        .filter(node -> getHealth(node) == NodeHealth.SLOW || isLeaving(node))
+    return evictedNodes.stream()
         .flatMap(oldNode ->
             chooseSubstitute(group, oldNode, Set.of())
                 .filter(node ->

@@ -3,6 +3,7 @@ package dev.fdrepair.server.membership;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.proto.NodeRecord;
@@ -21,8 +22,10 @@ import dev.fdrepair.server.controller.NodeLiveness;
 import dev.fdrepair.server.controller.proto.NodesChange;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -37,6 +40,8 @@ final class ResizeService {
   private final Controller controller;
   private final SplitScheduler splits;
   private final Function<ShardMapChanges, CompletableFuture<?>> mapSaver;
+  private final Map<MessageLite, CompletableFuture<NodesChange>> changesByRequest =
+      new ConcurrentHashMap<>();
   private volatile @Nullable ReplicaRebuilder rebuilder;
 
   /** {@code mapSaver} stores a map on most members of the controller. */
@@ -65,7 +70,7 @@ final class ResizeService {
     dispatcher.register(
         MembershipClient.ADD_NODES,
         request ->
-            changeNodes((changes, _) -> changes.planAddition(request.getNodesList()))
+            changeNodes(request, (changes, _) -> changes.planAddition(request.getNodesList()))
                 .thenApply(change ->
                     NodeIds.newBuilder()
                         .addAllNodeIds(
@@ -74,17 +79,19 @@ final class ResizeService {
     dispatcher.register(
         MembershipClient.REMOVE_NODES,
         request ->
-            changeNodes((changes, _) -> changes.planRemoval(request.getNodeIdsList()))
+            changeNodes(request, (changes, _) -> changes.planRemoval(request.getNodeIdsList()))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         MembershipClient.SET_MAINTENANCE,
         request ->
-            changeNodes((changes, statuses) ->
-                    changes.planMaintenance(
-                        request.getNodeIdsList(),
-                        computeEndMillis(request),
-                        RebalanceProgresses.collectNodes(statuses, ReplicaStatus::getActive)
-                            ::containsEntry))
+            changeNodes(
+                    request,
+                    (changes, statuses) ->
+                        changes.planMaintenance(
+                            request.getNodeIdsList(),
+                            computeEndMillis(request),
+                            RebalanceProgresses.collectNodes(statuses, ReplicaStatus::getActive)
+                                ::containsEntry))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         MembershipClient.SPLIT_SHARDS,
@@ -127,8 +134,31 @@ final class ResizeService {
     return splits.addProgress(current.getProgress());
   }
 
-  /** Planning takes a task, because it can take a second for 1,000 nodes. */
+  /**
+   * A retry of {@code request} joins the running change, which can outlast the client's attempt.
+   */
   private CompletableFuture<NodesChange> changeNodes(
+      MessageLite request, BiFunction<NodeChanges, List<NodeStatus>, NodesChange> planner) {
+    var result = new CompletableFuture<NodesChange>();
+    CompletableFuture<NodesChange> running = changesByRequest.putIfAbsent(request, result);
+    if (running != null) {
+      return running;
+    }
+    Futures.onCompletion(
+        CompletableFuture.completedFuture(planner).thenCompose(this::runChange),
+        (change, failure) -> {
+          changesByRequest.remove(request);
+          if (failure == null) {
+            result.complete(change);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+
+  /** Planning takes a task, because it can take a second for 1,000 nodes. */
+  private CompletableFuture<NodesChange> runChange(
       BiFunction<NodeChanges, List<NodeStatus>, NodesChange> planner) {
     return controller
         .readCatalog()

@@ -3,6 +3,7 @@ package dev.fdrepair.server.membership;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.client.controller.InitialPlacement;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupTarget;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,8 @@ final class TargetPlanner {
   /** The shards of each node that stays. */
   private final Map<Integer, Set<Integer>> shardsByNode = new TreeMap<>();
 
+  private final int[] memberIds;
+
   private final Map<Integer, List<Integer>> nodesByGroup = new TreeMap<>();
 
   private TargetPlanner(ShardMap shardMap) {
@@ -42,6 +46,7 @@ final class TargetPlanner {
     shardMap.listNodes().stream()
         .filter(node -> shardMap.getState(node) == NodeState.MEMBER)
         .forEach(node -> shardsByNode.put(node, new TreeSet<>()));
+    memberIds = Ints.toArray(shardsByNode.keySet());
     shardMap
         .streamGroups()
         .forEach(group -> {
@@ -94,12 +99,15 @@ final class TargetPlanner {
             * Math.ceilDiv(nodes.size() * shardMap.getShardCount(), shardsByNode.size());
     for (int oldNode :
         nodes.stream().sorted(Comparator.comparingInt(this::getLoad).reversed()).toList()) {
-      if (domains.computeSharing(oldNode, nodes) > 0) {
+      int sharing = domains.computeSharing(oldNode, nodes);
+      if (sharing > 0) {
         List<Integer> others = nodes.stream().filter(node -> node != oldNode).toList();
-        streamOtherNodes(group)
-            .filter(node -> getLoad(node) < maxLoad)
+        // Without three zones every replica gets here, so the cheapest filter comes first.
+        IntStream.of(memberIds)
+            .filter(node -> domains.computeSharing(node, others) < sharing)
+            .filter(node -> !nodes.contains(node) && getLoad(node) < maxLoad)
+            .boxed()
             .min(preferSeparateNodes(group, others))
-            .filter(node -> domains.computeSharingChange(nodes, oldNode, node) < 0)
             .ifPresent(node -> moveReplica(group, oldNode, node));
       }
     }
