@@ -352,7 +352,12 @@ public final class Node implements AutoCloseable {
         new JobCoordinator(scheduler, transport, controller::getShardMap, options.getNodeId());
     jobs.registerHandlers(dispatcher);
     var participants =
-        new Participants(scheduler, transport, controller::getShardMap, options.getNodeId());
+        new Participants(
+            scheduler,
+            transport,
+            controllerClient.getLossDetector(),
+            controller::getShardMap,
+            options.getNodeId());
     var operations =
         new OperationCoordinator(
             scheduler, controller, participants, createStagers(jobs, participants));
@@ -391,6 +396,7 @@ public final class Node implements AutoCloseable {
             environment.scheduler(),
             participants,
             new PurgePlanner(controller, createClient())::createPlan);
+    var loadStager = new LoadStager(environment.scheduler(), controller);
     return kind ->
         switch (kind) {
           case BACKUP, RESTORE -> new JobStager(controller);
@@ -398,7 +404,7 @@ public final class Node implements AutoCloseable {
           case PURGE -> purgeStager;
           case RECOVER -> new RecoveryStager(controller, participants);
           case CREATE, DROP, APPLY -> Stager.NOTHING;
-          case LOAD -> new LoadStager(environment.scheduler(), controller);
+          case LOAD -> loadStager;
           case REPAIR -> repairStager;
           case UNDO -> reviewStager;
           case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->

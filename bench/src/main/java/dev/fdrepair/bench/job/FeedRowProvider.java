@@ -47,7 +47,7 @@ public final class FeedRowProvider implements RowSourceProvider {
       arguments.put(NIGHT_COUNT, Integer.toString(night));
       for (int feed = 0; feed < feedCount; feed++) {
         arguments.put(FEED, Integer.toString(feed));
-        feeds.add(new NodeSource(NAME, Map.copyOf(arguments), false));
+        feeds.add(new NodeSource(NAME, Map.copyOf(arguments), false).withRelocatableParts());
       }
     }
     return Lists.partition(feeds, feedCount);

@@ -41,6 +41,7 @@ public final class ControllerClient {
   private final Environment environment;
   private final Transport transport;
   private final LeaderRouter router;
+  private final NodeLossDetector lossDetector;
   private final int shardMapSourceOffset;
   private volatile ShardMap shardMap;
   private volatile Runnable newGroupListener = () -> {};
@@ -58,6 +59,7 @@ public final class ControllerClient {
             this::getReplicas,
             this::isClusterNode,
             this::refreshShardMap);
+    this.lossDetector = new NodeLossDetector(environment.scheduler(), transport, this::getShardMap);
   }
 
   private boolean isClusterNode(int nodeId) {
@@ -79,6 +81,11 @@ public final class ControllerClient {
   /** Returns the router for all groups of the cached shard map. */
   public LeaderRouter getRouter() {
     return router;
+  }
+
+  /** Returns the detector that all calls of this process share. */
+  public NodeLossDetector getLossDetector() {
+    return lossDetector;
   }
 
   /** Returns the cached shard map, which may be outdated. */

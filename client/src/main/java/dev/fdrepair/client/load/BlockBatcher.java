@@ -5,6 +5,7 @@ import dev.fdrepair.client.load.proto.AppendBatchRequest;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public final class BlockBatcher {
   /** More would queue in the network in front of client requests. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
 
-  private final NodeCalls calls;
+  private final Scheduler scheduler;
+  private final LeaderCalls leaders;
   private final BooleanSupplier expectsMoreBlocks;
   private final Map<Integer, List<Block>> heldBlocksByNode = new LinkedHashMap<>();
   private final Queue<Batch> unsentBatches = new ArrayDeque<>();
@@ -50,14 +52,15 @@ public final class BlockBatcher {
   private record Batch(int nodeId, List<Block> blocks, long byteCount) {}
 
   /** {@code expectsMoreBlocks} tells whether another source is about to be read. */
-  public BlockBatcher(NodeCalls calls, BooleanSupplier expectsMoreBlocks) {
-    this.calls = calls;
+  public BlockBatcher(LeaderCalls leaders, BooleanSupplier expectsMoreBlocks) {
+    this.scheduler = leaders.calls().scheduler();
+    this.leaders = leaders;
     this.expectsMoreBlocks = expectsMoreBlocks;
   }
 
   /** Sends {@code blocks} soon, in about their order. It waits while earlier ones are unsent. */
   void addBlocks(List<Block> blocks) {
-    calls.scheduler().await(getQueueEnd());
+    scheduler.await(getQueueEnd());
     boolean holdsBlocks = expectsMoreBlocks.getAsBoolean();
     synchronized (this) {
       boolean wasEmpty = heldBlocksByNode.isEmpty();
@@ -71,14 +74,12 @@ public final class BlockBatcher {
         flushBlocks(flushCount);
       } else if (wasEmpty) {
         long flushIndex = flushCount;
-        calls
-            .scheduler()
-            .schedule(
-                MAX_HOLD_DURATION,
-                () -> {
-                  flushBlocks(flushIndex);
-                  sendBatches();
-                });
+        scheduler.schedule(
+            MAX_HOLD_DURATION,
+            () -> {
+              flushBlocks(flushIndex);
+              sendBatches();
+            });
       }
     }
     sendBatches();
@@ -134,12 +135,8 @@ public final class BlockBatcher {
     AppendBatchRequest.Builder request = AppendBatchRequest.newBuilder();
     batch.blocks().forEach(block -> request.addBlocks(block.request()));
     CompletableFuture<?> end =
-        calls
-            .callNode(
-                batch.nodeId(),
-                LoadMethods.APPEND_BATCH,
-                request.build(),
-                NodeCalls.SHARD_RETRY_TIMEOUT)
+        leaders
+            .callNode(batch.nodeId(), LoadMethods.APPEND_BATCH, request.build())
             .thenCompose(response ->
                 Futures.collectResults(
                     response.getRefusedIndexesList().stream()
@@ -158,12 +155,8 @@ public final class BlockBatcher {
 
   /** A single request reports why the shard refuses the block, and is retried if that can help. */
   private CompletableFuture<Boolean> repeatBlock(Block block) {
-    return calls
-        .callNode(
-            block.nodeId(),
-            LoadMethods.APPEND_BLOCK,
-            block.request(),
-            NodeCalls.SHARD_RETRY_TIMEOUT)
+    return leaders
+        .callNode(block.nodeId(), LoadMethods.APPEND_BLOCK, block.request())
         .handle((_, failure) -> {
           completeBlock(block, failure);
           return true;

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 
 /**
  * Upserts many rows atomically. Methods block, and throw FdRepairException after aborting the load.
@@ -52,6 +53,7 @@ public final class BulkLoader {
   private final ControllerClient controller;
   private final AdminClient admin;
   private final NodeCalls calls;
+  private final RandomGenerator random;
   private final ExpectedTable expectedTable;
 
   private final int maxRejectCount;
@@ -61,6 +63,7 @@ public final class BulkLoader {
     this.controller = controller;
     this.admin = new AdminClient(environment, transport, controller);
     this.calls = new NodeCalls(environment.scheduler(), transport);
+    this.random = environment.random();
     this.expectedTable = ExpectedTable.ANY;
     this.maxRejectCount = 0;
     this.rejectListener = _ -> {};
@@ -74,6 +77,7 @@ public final class BulkLoader {
     this.controller = loader.controller;
     this.admin = loader.admin;
     this.calls = loader.calls;
+    this.random = loader.random;
     this.expectedTable = expectedTable;
     this.maxRejectCount = maxRejectCount;
     this.rejectListener = rejectListener;
@@ -102,14 +106,20 @@ public final class BulkLoader {
   /** Loads rows that this process reads. */
   @CanIgnoreReturnValue
   public LoadResult loadRows(LoadRequest request, RowSource source, LongConsumer progressListener) {
-    return loadInput(request, _ -> new ClientInput(calls, source), progressListener);
+    var leaders = new LeaderCalls(calls, controller.getLossDetector());
+    return loadInput(request, _ -> new ClientInput(leaders, source), progressListener);
   }
 
   /** Loads rows that the nodes read. This requires the admin role. */
   @CanIgnoreReturnValue
   public LoadResult loadRows(
       LoadRequest request, NodeSource source, LongConsumer progressListener) {
-    return loadInput(request, shardMap -> new NodeInput(calls, shardMap, source), progressListener);
+    long startTimeMillis = calls.scheduler().getCurrentTimeMillis();
+    return loadInput(
+        request,
+        shardMap ->
+            new NodeInput(calls, controller.getLossDetector(), shardMap, source, startTimeMillis),
+        progressListener);
   }
 
   private LoadResult loadInput(
@@ -130,8 +140,9 @@ public final class BulkLoader {
         found
             .map(table -> new LoadPlanner(request).listAddedColumns(table, layout))
             .orElse(List.of());
-    var stager = new ShardStager(calls, controller, input, layout, progressListener);
     try (var lease = new UploadLease(calls, controller)) {
+      var stager =
+          new ShardStager(calls, controller, input, layout, lease, random, progressListener);
       // The shards accept new columns only under the lock.
       if (found.isPresent() && found.get().getTableId() == tableId && addedColumns.isEmpty()) {
         LoadHistory history = readHistory(found.get(), request);
@@ -140,10 +151,8 @@ public final class BulkLoader {
           return repeated.get();
         }
         try (var _ = startSpan(lease, "upload")) {
-          if (!stager.uploadRows(
-              createPlan(shardMap, request, layout, found.get(), history, lease).build())) {
-            lease.discardRows();
-          }
+          stager.uploadRows(
+              createPlan(shardMap, request, layout, found.get(), history, lease).build());
         }
       }
       Consumer<List<RejectedRow>> singleRejectListener = callOnce(rejectListener);
@@ -172,7 +181,7 @@ public final class BulkLoader {
             if (!EXCLUSION_CODES.contains(failure.getCode()) || !operation.isExcluded()) {
               throw failure;
             }
-            stager.discardStagings();
+            stager.restartAfterExclusion();
           }
         }
       }

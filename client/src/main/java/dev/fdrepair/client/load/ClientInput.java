@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** Rows that the client reads and sends. */
-record ClientInput(NodeCalls calls, RowSource source) implements LoadInput {
+record ClientInput(LeaderCalls leaders, RowSource source) implements LoadInput {
   @Override
   public InputLayout describeInput() {
     return new InputLayout(List.of(InputLayout.describeSource(source).build()));
@@ -25,14 +25,14 @@ record ClientInput(NodeCalls calls, RowSource source) implements LoadInput {
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
     var sender =
         new PartSender(
-            calls,
-            new BlockBatcher(calls, () -> false),
+            leaders,
+            new BlockBatcher(leaders, () -> false),
             plan,
             nodeByShard,
             /* compressesFor= */ _ -> false);
     long[] rowCounts =
         sender.sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
-    var _ = calls.scheduler().await(sender.getCompletion());
+    var _ = leaders.calls().scheduler().await(sender.getCompletion());
     var _ = source.finishReading();
     return new SentRows(
         shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]),

@@ -19,13 +19,13 @@ public record NodeCalls(Scheduler scheduler, Transport transport) {
   /** For work that only this node can do: long enough for the node to restart. */
   public static final Duration NODE_RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-  /** For work that the shard's next leader can repeat. */
-  static final Duration SHARD_RETRY_TIMEOUT = Duration.ofSeconds(1);
-
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Retries for {@code retryTimeout}, and for as long as the node reports a full queue. */
+  /**
+   * Retries for {@code retryTimeout}, and for as long as the node reports a full queue. Completing
+   * the result ends the retries.
+   */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callNode(
       int nodeId, Method<Q, R> method, Q request, Duration retryTimeout) {
     var result = new CompletableFuture<R>();
@@ -77,6 +77,7 @@ public record NodeCalls(Scheduler scheduler, Transport transport) {
           long nowNanos = scheduler.getNanoTime();
           long retryStartNanos = failure.getCode() == ErrorCode.OVERLOADED ? nowNanos : startNanos;
           if (failure.getCode().isRetryable()
+              && !result.isDone()
               && nowNanos - retryStartNanos < retryTimeout.toNanos()) {
             scheduler.schedule(
                 RETRY_DELAY, () -> retryCall(call, retryStartNanos, retryTimeout, result));

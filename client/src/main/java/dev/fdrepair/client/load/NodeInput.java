@@ -1,5 +1,7 @@
 package dev.fdrepair.client.load;
 
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.controller.NodeLossDetector;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
@@ -11,6 +13,7 @@ import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +21,29 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Rows that the nodes read. The client only starts and polls that work. */
-record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implements LoadInput {
+/**
+ * Rows that the nodes read. The client only starts and polls that work.
+ *
+ * @param startTimeMillis orders the loads on all nodes, so a repeated attempt precedes later loads
+ */
+record NodeInput(
+    NodeCalls calls,
+    NodeLossDetector lossDetector,
+    ShardMap shardMap,
+    NodeSource source,
+    long startTimeMillis)
+    implements LoadInput {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeInput.class);
+
+  /** Beyond this number of lost readers, the client is probably the one that is cut off. */
+  private static final int MAX_RELOCATION_COUNT = 3;
+
   @Override
   public InputLayout describeInput() {
     return new InputLayout(
@@ -63,11 +85,10 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
             .setPlan(plan)
             .addAllShards(nodeByShard.keySet())
             .addAllNodeIds(nodeByShard.values())
-            .setStartTimeMillis(calls.scheduler().getCurrentTimeMillis());
+            .setStartTimeMillis(startTimeMillis);
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
-    for (int nodeId : shardMap.listNodes()) {
-      parts.add(
-          sendPart(nodeId, request.setSource(createPart(parts.size())).build(), progressListener));
+    for (int part = 0; part < shardMap.getNodeCount(); part++) {
+      parts.add(sendPart(part, request.setSource(createPart(part)).build(), progressListener));
     }
     List<SendPartResponse> responses = calls.awaitAll(parts);
     List<BadRow> badRows = new ArrayList<>();
@@ -91,10 +112,13 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
   }
 
   private CompletableFuture<SendPartResponse> sendPart(
-      int nodeId, SendPartRequest request, LongConsumer progressListener) {
+      int part, SendPartRequest request, LongConsumer progressListener) {
     var reportedRowCount = new AtomicLong();
-    return NodeCalls.pollUntil(
-        () -> calls.callNode(nodeId, LoadMethods.SEND_PART, request, NodeCalls.NODE_RETRY_TIMEOUT),
+    return pollReader(
+        part,
+        /* relocationCount= */ 0,
+        LoadMethods.SEND_PART,
+        request,
         response -> {
           progressListener.accept(
               response.getRowCount() - reportedRowCount.getAndSet(response.getRowCount()));
@@ -104,11 +128,52 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
 
   private CompletableFuture<SourceDescription> describePart(
       int part, DescribeSourceRequest.Builder request) {
-    return calls.callNode(
-        shardMap.listNodes().get(part % shardMap.getNodeCount()),
+    return pollReader(
+        part % shardMap.getNodeCount(),
+        /* relocationCount= */ 0,
         LoadMethods.DESCRIBE_SOURCE,
         request.setSource(createPart(part)).build(),
-        NodeCalls.NODE_RETRY_TIMEOUT);
+        _ -> true);
+  }
+
+  /**
+   * Polls the node at {@code nodeIndex}, or a substitute if it is lost. The shards ignore the
+   * blocks that they already have from an earlier reader.
+   */
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> pollReader(
+      int nodeIndex, int relocationCount, Method<Q, R> method, Q request, Predicate<R> isFinal) {
+    int nodeId = shardMap.listNodes().get(nodeIndex);
+    Supplier<CompletableFuture<R>> call =
+        () -> calls.callNode(nodeId, method, request, NodeCalls.NODE_RETRY_TIMEOUT);
+    if (!(source.isRelocatable() || source.isPerShard())
+        || !shardMap.getClusterVersion().resumesUploads()
+        || relocationCount == MAX_RELOCATION_COUNT) {
+      return NodeCalls.pollUntil(call, isFinal);
+    }
+    return NodeCalls.pollUntil(() -> lossDetector.failOnLoss(nodeId, call.get()), isFinal)
+        .exceptionallyCompose(cause -> {
+          FdRepairException failure = NodeCalls.requireRetryable(cause);
+          if (!lossDetector.isLost(nodeId)) {
+            throw failure;
+          }
+          int substituteIndex = chooseSubstitute(nodeIndex);
+          LOGGER.info(
+              "Node {} takes over {} from node {}",
+              shardMap.listNodes().get(substituteIndex),
+              method.name(),
+              nodeId);
+          return pollReader(substituteIndex, relocationCount + 1, method, request, isFinal);
+        });
+  }
+
+  /** The nodes of a host are lost together, and each gets another substitute far from them. */
+  private int chooseSubstitute(int nodeIndex) {
+    List<Integer> nodes = shardMap.listNodes();
+    return IntStream.range(0, nodes.size())
+        .map(step -> (nodeIndex + nodes.size() / 2 + step) % nodes.size())
+        .filter(index -> !lossDetector.isLost(nodes.get(index)))
+        .findFirst()
+        .orElse(nodeIndex);
   }
 
   private SourcePart createPart(int part) {

@@ -40,6 +40,7 @@ public final class PartSender {
   private static final int PROGRESS_ROW_COUNT = 4096;
 
   private final NodeCalls calls;
+  private final LeaderCalls leaders;
   private final BlockBatcher batcher;
   private final LoadPlan plan;
   private final BadRowCollector badRows;
@@ -59,7 +60,7 @@ public final class PartSender {
    * @param compressesFor accepts the nodes whose blocks are compressed
    */
   public PartSender(
-      NodeCalls calls,
+      LeaderCalls leaders,
       BlockBatcher batcher,
       LoadPlan plan,
       Map<Integer, Integer> nodeByShard,
@@ -67,7 +68,8 @@ public final class PartSender {
     this.compressesFor = compressesFor;
     int shardCount = plan.getShardCount();
     this.batcher = batcher;
-    this.calls = calls;
+    this.calls = leaders.calls();
+    this.leaders = leaders;
     this.plan = plan;
     this.badRows = new BadRowCollector(plan.getMaxBadRowCount());
     this.partitioner = new RowPartitioner(plan, shardCount);
@@ -267,7 +269,7 @@ public final class PartSender {
       }
       AppendBlockRequest request = createRequest(shard, nodeId, block);
       CompletableFuture<Empty> acknowledgement =
-          calls.callNode(nodeId, LoadMethods.APPEND_BLOCK, request, NodeCalls.SHARD_RETRY_TIMEOUT);
+          leaders.callNode(nodeId, LoadMethods.APPEND_BLOCK, request);
       sentBlocks.add(
           new SentBlock(skipShardOnFailure(shard, acknowledgement), request.getRows().size()));
       openBlocks[shard] = null;

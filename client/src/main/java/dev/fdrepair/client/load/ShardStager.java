@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +40,30 @@ final class ShardStager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStager.class);
   private static final int MAX_ATTEMPTS = 8;
 
+  /** This many of the attempts can precede the lock. */
+  private static final int MAX_UPLOAD_ATTEMPTS = 4;
+
+  /** A load that is excluded more often takes the lock alone, which ends its exclusions. */
+  private static final int MAX_EXCLUSION_COUNT = 2;
+
+  /**
+   * If so many uploads fill a node's memory, they are small, and a load waits for them to end.
+   * Under the lock, such loads would read their inputs one after another.
+   */
+  private static final int MIN_AWAITED_UPLOAD_COUNT = 4;
+
+  private static final int MAX_MEMORY_WAIT_COUNT = 20;
+  private static final int MAX_MEMORY_WAIT_SECONDS = 8;
+
   /** A shard counts this many rows in about a second, for which the loads of a group wait. */
   private static final int MAX_SHARED_ROW_COUNT = 1 << 19;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
 
   private final NodeCalls calls;
+  private final LeaderCalls leaders;
+  private final UploadLease lease;
+  private final RandomGenerator random;
   private final ControllerClient controller;
   private final LoadInput input;
   private final InputLayout layout;
@@ -55,14 +74,22 @@ final class ShardStager {
   private volatile @Nullable FdRepairException lastFailure;
 
   private List<BadRow> badRows = List.of();
+
+  /** It rises with each opening of the shards, so that the nodes can tell the latest one. */
+  private int attemptNumber;
+
+  /** The attempts that have read the input since the last exclusion. */
   private int attemptCount;
+
+  private int exclusionCount;
 
   /** The shards that {@link #uploadRows} has left ready for staging. */
   private final Map<Integer, Upload> uploads = new TreeMap<>();
 
-  private LoadPlan uploadedPlan = LoadPlan.getDefaultInstance();
+  private LoadPlan unlockedPlan = LoadPlan.getDefaultInstance();
 
-  private record Upload(int nodeId, long rowCount, boolean dependsOnStoredRows) {}
+  private record Upload(
+      int nodeId, int attemptNumber, long rowCount, boolean dependsOnStoredRows) {}
 
   private record Staging(int nodeId, AttemptId attemptId, int shard, LoadCounts counts) {}
 
@@ -74,8 +101,13 @@ final class ShardStager {
       ControllerClient controller,
       LoadInput input,
       InputLayout layout,
+      UploadLease lease,
+      RandomGenerator random,
       LongConsumer progressListener) {
     this.calls = calls;
+    this.leaders = new LeaderCalls(calls, controller.getLossDetector());
+    this.lease = lease;
+    this.random = random;
     this.controller = controller;
     this.input = input;
     this.layout = layout;
@@ -92,59 +124,61 @@ final class ShardStager {
 
   /**
    * Sends the rows without the table's lock, so that other loads and passes go on meanwhile. {@link
-   * #stageAllShards} repeats the shards that fail. Returns false, and sends nothing, if a node
-   * lacks the memory.
+   * #stageAllShards} repeats the shards that remain, which are all if a node lacks the memory.
    */
-  boolean uploadRows(LoadPlan unlockedPlan) {
-    LoadPlan plan = withAttempt(unlockedPlan, ++attemptCount);
-    uploadedPlan = plan.toBuilder().clearId().build();
-    Map<Integer, OpenShardResponse> opened = openShards(plan);
-    if (opened.values().stream().anyMatch(OpenShardResponse::getRequiresLock)) {
-      return false;
+  void uploadRows(LoadPlan plan) {
+    unlockedPlan = plan;
+    int maxAttemptCount = resumesUploads() ? MAX_UPLOAD_ATTEMPTS : 1;
+    boolean hasMemory = true;
+    while (hasMemory && uploads.size() < plan.getShardCount() && attemptCount < maxAttemptCount) {
+      hasMemory = uploadMissingShards();
     }
-    Map<Integer, Integer> nodeByShard = getNodeIds(opened);
-    loadShards(plan, nodeByShard)
-        .forEach((shard, response) -> {
-          if (response.hasIsUploaded()) {
-            uploads.put(
-                shard,
-                new Upload(
-                    requireNonNull(nodeByShard.get(shard)),
-                    response.getRowCount(),
-                    response.getDependsOnStoredRows()));
-          }
-        });
-    return true;
   }
 
   /** Whether the uploaded rows can be staged quickly, and on top of any other loads. */
   boolean canShareCommit() {
     return !uploads.isEmpty()
-        && uploads.size() == uploadedPlan.getShardCount()
-        && !uploadedPlan.getSettings().getDryRun()
+        && uploads.size() == unlockedPlan.getShardCount()
+        && !unlockedPlan.getSettings().getDryRun()
         && uploads.values().stream()
             .allMatch(upload ->
                 upload.rowCount() <= MAX_SHARED_ROW_COUNT && !upload.dependsOnStoredRows());
   }
 
-  /** Forgets what an aborted operation has staged, so that the next one reads the input again. */
-  void discardStagings() {
+  /** Forgets what an excluded operation has staged, and uploads the rows for the next one. */
+  void restartAfterExclusion() {
     uploads.clear();
     stagedShards.clear();
     stagings.clear();
+    attemptCount = 0;
+    if (++exclusionCount <= MAX_EXCLUSION_COUNT) {
+      uploadRows(unlockedPlan);
+    }
   }
 
   /** Returns the final response of each shard. {@code plan} has the operation that is open. */
   Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
     // The table's columns, settings or shards may have changed before the lock.
-    if (plan.toBuilder().clearId().build().equals(uploadedPlan)) {
-      stageUploads(withAttempt(plan, attemptCount).getId());
+    boolean isPlanUnchanged =
+        plan.toBuilder().clearId().build().equals(unlockedPlan.toBuilder().clearId().build());
+    if (!isPlanUnchanged) {
+      uploads.clear();
     }
+    stageUploads(plan.getId());
+    // A member's open shards would hold their memory until the earlier members have staged.
+    boolean repeatsUploads = isPlanUnchanged && plan.getId().getFirstOperationId() != 0;
     int shardCount = plan.getShardCount();
     while (stagedShards.size() < shardCount && attemptCount < MAX_ATTEMPTS) {
-      LoadPlan attempt = withAttempt(plan, ++attemptCount);
-      Map<Integer, Integer> nodeByShard = getNodeIds(openShards(attempt));
-      recordStagings(attempt.getId(), nodeByShard, loadShards(attempt, nodeByShard));
+      if (repeatsUploads && uploadMissingShards()) {
+        stageUploads(plan.getId());
+      } else {
+        LoadPlan attempt = withAttempt(plan, ++attemptNumber);
+        Map<Integer, Integer> nodeByShard = getNodeIds(openShards(attempt));
+        loadShards(attempt, nodeByShard)
+            .forEach((shard, response) ->
+                recordStaging(
+                    attempt.getId(), shard, requireNonNull(nodeByShard.get(shard)), response));
+      }
     }
     if (stagedShards.size() == shardCount) {
       return stagedShards.values();
@@ -177,8 +211,15 @@ final class ShardStager {
       responses.add(
           NodeCalls.pollUntil(
               () ->
-                  calls.callNode(
-                      staged.nodeId, LoadMethods.RECOUNT, request, LoadMethods.COMPACTION_TIMEOUT),
+                  controller
+                      .getLossDetector()
+                      .failOnLoss(
+                          staged.nodeId,
+                          calls.callNode(
+                              staged.nodeId,
+                              LoadMethods.RECOUNT,
+                              request,
+                              LoadMethods.COMPACTION_TIMEOUT)),
               RecountResponse::hasCounts));
     }
     List<LoadCounts> counts = new ArrayList<>();
@@ -202,47 +243,100 @@ final class ShardStager {
     return new TreeMap<>(Maps.transformValues(opened, OpenShardResponse::getNodeId));
   }
 
-  private void stageUploads(AttemptId id) {
-    Map<Integer, Integer> nodeByShard = Maps.transformValues(uploads, Upload::nodeId);
-    IntFunction<FinishShardRequest.Builder> requestFactory =
-        shard ->
-            FinishShardRequest.newBuilder()
-                .setExpectedRowCount(requireNonNull(uploads.get(shard)).rowCount());
-    recordStagings(id, nodeByShard, finishShards(id, nodeByShard, requestFactory));
+  private boolean resumesUploads() {
+    return controller.getShardMap().getClusterVersion().resumesUploads();
   }
 
-  private void recordStagings(
-      AttemptId id,
-      Map<Integer, Integer> nodeByShard,
-      Map<Integer, FinishShardResponse> responses) {
-    responses.forEach((shard, response) -> {
-      if (response.hasStagedRowCount()) {
-        stagedShards.put(shard, response);
-        stagings.add(
-            new Staging(requireNonNull(nodeByShard.get(shard)), id, shard, response.getCounts()));
+  /** Runs one attempt that needs no lock. Returns false, and sends nothing, if memory is short. */
+  private boolean uploadMissingShards() {
+    for (int waitCount = 0; ; waitCount++) {
+      LoadPlan plan = withAttempt(unlockedPlan, ++attemptNumber);
+      Map<Integer, OpenShardResponse> opened = openShards(plan);
+      Optional<OpenShardResponse> refusal =
+          opened.values().stream()
+              .filter(OpenShardResponse::getRequiresLock)
+              .min(Comparator.comparingInt(OpenShardResponse::getOtherUploadCount));
+      if (refusal.isEmpty()) {
+        uploadShards(plan, getNodeIds(opened));
+        return true;
       }
-    });
+      LOGGER.info(
+          "Node {} has no memory for an upload beside {} others",
+          refusal.get().getNodeId(),
+          refusal.get().getOtherUploadCount());
+      if (uploads.isEmpty() && stagedShards.isEmpty()) {
+        lease.discardRows();
+      }
+      if (refusal.get().getOtherUploadCount() < MIN_AWAITED_UPLOAD_COUNT
+          || waitCount == MAX_MEMORY_WAIT_COUNT) {
+        return false;
+      }
+      // Loads that open their shards at the same time refuse each other, so their delays differ.
+      long maxMillis = 1_000L * Math.min(1L << waitCount, MAX_MEMORY_WAIT_SECONDS);
+      calls.scheduler().sleep(Duration.ofMillis(random.nextLong(maxMillis)));
+    }
+  }
+
+  private void uploadShards(LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+    loadShards(plan, nodeByShard)
+        .forEach((shard, response) -> {
+          if (response.hasIsUploaded()) {
+            uploads.put(
+                shard,
+                new Upload(
+                    requireNonNull(nodeByShard.get(shard)),
+                    plan.getId().getAttempt(),
+                    response.getRowCount(),
+                    response.getDependsOnStoredRows()));
+          }
+        });
+  }
+
+  private void stageUploads(AttemptId id) {
+    Map<Integer, AttemptId> idsByShard =
+        Maps.transformValues(
+            uploads, upload -> id.toBuilder().setAttempt(upload.attemptNumber()).build());
+    Map<Integer, Integer> nodeByShard = Maps.transformValues(uploads, Upload::nodeId);
+    finishShards(
+            nodeByShard,
+            shard ->
+                FinishShardRequest.newBuilder()
+                    .setId(requireNonNull(idsByShard.get(shard)))
+                    .setExpectedRowCount(requireNonNull(uploads.get(shard)).rowCount()))
+        .forEach((shard, response) ->
+            recordStaging(
+                requireNonNull(idsByShard.get(shard)),
+                shard,
+                requireNonNull(nodeByShard.get(shard)),
+                response));
+    uploads.clear();
+  }
+
+  private void recordStaging(AttemptId id, int shard, int nodeId, FinishShardResponse response) {
+    if (response.hasStagedRowCount()) {
+      stagedShards.put(shard, response);
+      stagings.add(new Staging(nodeId, id, shard, response.getCounts()));
+    }
   }
 
   private Map<Integer, FinishShardResponse> loadShards(
       LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+    attemptCount++;
     readRowCount.set(0);
     LoadInput.SentRows sent = input.sendRows(plan, nodeByShard, this::addProgress);
     badRows = sent.badRows();
     if (badRows.size() > plan.getMaxBadRowCount()) {
       throw new BadRowsException(badRows, plan.getMaxBadRowCount(), layout);
     }
-    return finishShards(plan.getId(), nodeByShard, sent.requestFactory());
+    return finishShards(
+        nodeByShard, shard -> sent.requestFactory().apply(shard).setId(plan.getId()));
   }
 
   private Map<Integer, FinishShardResponse> finishShards(
-      AttemptId id,
-      Map<Integer, Integer> nodeByShard,
-      IntFunction<FinishShardRequest.Builder> requestFactory) {
+      Map<Integer, Integer> nodeByShard, IntFunction<FinishShardRequest.Builder> requestFactory) {
     List<CompletableFuture<FinishShardResponse>> futures = new ArrayList<>();
     nodeByShard.forEach((shard, nodeId) ->
-        futures.add(
-            finishShard(nodeId, requestFactory.apply(shard).setId(id).setShard(shard).build())));
+        futures.add(finishShard(nodeId, requestFactory.apply(shard).setShard(shard).build())));
     List<FinishShardResponse> responses = calls.awaitAll(futures);
     checkNoDuplicate(responses);
     Iterator<FinishShardResponse> inShardOrder = responses.iterator();
@@ -251,11 +345,11 @@ final class ShardStager {
     return responsesByShard;
   }
 
-  /** Opens the shards that have not staged, on their leaders. */
+  /** Opens the shards that have neither staged nor uploaded, on their leaders. */
   private Map<Integer, OpenShardResponse> openShards(LoadPlan plan) {
     Map<Integer, CompletableFuture<OpenShardResponse>> responses = new TreeMap<>();
     for (int shard = 0; shard < plan.getShardCount(); shard++) {
-      if (!stagedShards.containsKey(shard)) {
+      if (!stagedShards.containsKey(shard) && !uploads.containsKey(shard)) {
         var request = OpenShardRequest.newBuilder().setPlan(plan).setShard(shard).build();
         responses.put(
             shard,
@@ -272,9 +366,7 @@ final class ShardStager {
       int nodeId, FinishShardRequest request) {
     var reportedRowCount = new AtomicLong();
     return NodeCalls.pollUntil(
-            () ->
-                calls.callNode(
-                    nodeId, LoadMethods.FINISH_SHARD, request, NodeCalls.SHARD_RETRY_TIMEOUT),
+            () -> leaders.callNode(nodeId, LoadMethods.FINISH_SHARD, request),
             response -> {
               if (request.hasSource()) {
                 addProgress(

@@ -1,6 +1,8 @@
 package dev.fdrepair.server.load;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.fdrepair.client.load.LeaderCalls;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.PartSender;
 import dev.fdrepair.client.load.proto.AttemptId;
@@ -21,10 +23,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One node's work for one attempt of a load: its shards, and its part of the source. Thread-safe.
+ * One node's work for one attempt of a load: its shards, and its parts of the source. Thread-safe.
  */
 final class LoadAttempt {
   /** A client with many loads polls each on each node, and every poll repeats the whole plan. */
@@ -35,8 +36,7 @@ final class LoadAttempt {
   private final Map<Integer, ShardLoad> shardLoads = new TreeMap<>();
   private final Map<NearDuplicateRequest, CompletableFuture<NearDuplicateResponse>> scans =
       new HashMap<>();
-  private final LongAdder sentRowCount = new LongAdder();
-  private @Nullable RunningPart part;
+  private final Map<Integer, RunningPart> partsByNumber = new TreeMap<>();
   private volatile long renewalNanos;
 
   LoadAttempt(LoadContext context, AttemptId id) {
@@ -62,12 +62,31 @@ final class LoadAttempt {
         > LoadMethods.UPLOAD_LEASE_DURATION.toNanos();
   }
 
-  synchronized void openShard(int shard, Supplier<ShardLoad> factory) {
-    shardLoads.computeIfAbsent(shard, _ -> factory.get());
+  /** Cancels this attempt, apart from its uploaded shards, which the result takes over. */
+  synchronized LoadAttempt createSuccessor(AttemptId nextId) {
+    var successor = new LoadAttempt(context, nextId);
+    successor.shardLoads.putAll(Maps.filterValues(shardLoads, ShardLoad::isUploaded));
+    shardLoads.keySet().removeAll(successor.shardLoads.keySet());
+    cancel();
+    return successor;
   }
 
-  synchronized Optional<ShardLoad> findShard(int shard) {
-    return Optional.ofNullable(shardLoads.get(shard));
+  /** Opens {@code shard} unless this attempt has done so, and discards an earlier one's rows. */
+  synchronized void openShard(int shard, Supplier<ShardLoad> factory) {
+    if (findShard(shard, getNumber()).isEmpty()) {
+      Optional.ofNullable(shardLoads.remove(shard)).ifPresent(ShardLoad::cancel);
+      shardLoads.put(shard, factory.get());
+    }
+  }
+
+  /** Returns the load of {@code shard}, if attempt {@code attemptNumber} has opened it. */
+  synchronized Optional<ShardLoad> findShard(int shard, int attemptNumber) {
+    return Optional.ofNullable(shardLoads.get(shard))
+        .filter(load -> load.getAttemptNumber() == attemptNumber);
+  }
+
+  synchronized boolean isUploading() {
+    return shardLoads.values().stream().anyMatch(ShardLoad::isUploading);
   }
 
   /**
@@ -91,16 +110,15 @@ final class LoadAttempt {
         context.getScheduler(), scan, NearDuplicateResponse::getDefaultInstance);
   }
 
-  /** Starts to send this node's part of the source unless that has started, and polls it. */
+  /** Starts to send the requested part of the source unless that has started, and polls it. */
   synchronized CompletableFuture<SendPartResponse> sendPart(SendPartRequest request) {
-    if (part == null) {
-      part = startPart(request);
-    }
+    RunningPart part =
+        partsByNumber.computeIfAbsent(request.getSource().getPart(), _ -> startPart(request));
     return LongPoll.awaitResult(
         context.getScheduler(),
         part.result(),
         context.sourceQueue().hasWaiters() ? QUEUED_POLL_DURATION : LongPoll.MAX_WAIT,
-        () -> createProgress().build());
+        () -> createProgress(part.sentRowCount()).build());
   }
 
   /** Stops the work, and releases the files that have not been staged. */
@@ -108,18 +126,17 @@ final class LoadAttempt {
     shardLoads.values().forEach(ShardLoad::cancel);
     shardLoads.clear();
     scans.clear();
-    if (part != null) {
-      part.sender().cancel();
-    }
+    partsByNumber.values().forEach(part -> part.sender().cancel());
   }
 
   private RunningPart startPart(SendPartRequest request) {
     Map<Integer, Integer> nodeByShard = new HashMap<>();
     Streams.forEachPair(
         request.getShardsList().stream(), request.getNodeIdsList().stream(), nodeByShard::put);
+    var sentRowCount = new LongAdder();
     var sender =
         new PartSender(
-            context.calls(),
+            new LeaderCalls(context.calls(), context.controller().getLossDetector()),
             context.batcher(),
             request.getPlan(),
             nodeByShard,
@@ -138,7 +155,7 @@ final class LoadAttempt {
                         sentRowCount::add);
                 span.setField("rows", sentRowCount.sum());
               }
-              return createProgress()
+              return createProgress(sentRowCount)
                   .setDone(true)
                   .setReport(source.finishReading())
                   .addAllBadRows(sender.listBadRows())
@@ -156,12 +173,15 @@ final class LoadAttempt {
                 .sourceQueue()
                 .submitTask(request.getStartTimeMillis(), id.getUploadId(), starter);
     return new RunningPart(
-        sender, reading.thenCompose(response -> sender.getCompletion().thenApply(_ -> response)));
+        sender,
+        sentRowCount,
+        reading.thenCompose(response -> sender.getCompletion().thenApply(_ -> response)));
   }
 
-  private SendPartResponse.Builder createProgress() {
+  private static SendPartResponse.Builder createProgress(LongAdder sentRowCount) {
     return SendPartResponse.newBuilder().setRowCount(sentRowCount.sum());
   }
 
-  private record RunningPart(PartSender sender, CompletableFuture<SendPartResponse> result) {}
+  private record RunningPart(
+      PartSender sender, LongAdder sentRowCount, CompletableFuture<SendPartResponse> result) {}
 }

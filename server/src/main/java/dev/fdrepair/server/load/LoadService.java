@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.BlockBatcher;
 import dev.fdrepair.client.load.InputLayout;
+import dev.fdrepair.client.load.LeaderCalls;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
@@ -44,12 +45,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the requests of bulk loads. It keeps the latest attempt of each upload in memory, until
  * its client ends it or stops renewing it. Thread-safe.
  */
 public final class LoadService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadService.class);
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final LoadContext context;
@@ -82,7 +86,8 @@ public final class LoadService {
             new AtomicInteger(),
             sourceQueue,
             new TaskQueue(environment.scheduler()),
-            new BlockBatcher(calls, sourceQueue::hasWaiters),
+            new BlockBatcher(
+                new LeaderCalls(calls, controller.getLossDetector()), sourceQueue::hasWaiters),
             compressesRows);
   }
 
@@ -190,7 +195,7 @@ public final class LoadService {
               var response = OpenShardResponse.newBuilder().setNodeId(context.nodeId());
               synchronized (this) {
                 if (!hasLock && !hasMemoryForUpload()) {
-                  return response.setRequiresLock(true).build();
+                  return refuseUpload(id, response);
                 }
                 joinAttempt(id)
                     .openShard(
@@ -199,6 +204,19 @@ public final class LoadService {
               return response.build();
             },
             openExecutor);
+  }
+
+  private OpenShardResponse refuseUpload(AttemptId id, OpenShardResponse.Builder response) {
+    long otherUploadCount =
+        attemptsByUploadId.values().stream()
+            .filter(attempt -> attempt.getUploadId() != id.getUploadId() && attempt.isUploading())
+            .count();
+    LOGGER.info(
+        "An upload is refused, because {} others hold {} MiB, and {} MiB are available",
+        otherUploadCount,
+        context.memory().getReservedBytes(MemoryPool.LOADS) >> 20,
+        context.memory().getAvailableBytes(MemoryPool.LOADS) >> 20);
+    return response.setRequiresLock(true).setOtherUploadCount((int) otherUploadCount).build();
   }
 
   /**
@@ -239,22 +257,31 @@ public final class LoadService {
       if (current.getNumber() > id.getAttempt()) {
         throw new FdRepairException(ErrorCode.FENCED, "a later load attempt has begun");
       }
-      current.cancel();
     }
-    var attempt = new LoadAttempt(context, id);
+    LoadAttempt attempt =
+        current == null ? new LoadAttempt(context, id) : current.createSuccessor(id);
     attemptsByUploadId.put(id.getUploadId(), attempt);
     scheduleExpiryCheck(attempt);
     return attempt;
   }
 
+  /** A miss is checked under the monitor, because a successor may be taking over the shard. */
   private ShardLoad getShardLoad(AttemptId id, int shard) {
-    return Optional.ofNullable(attemptsByUploadId.get(id.getUploadId()))
-        .filter(attempt -> attempt.getNumber() == id.getAttempt())
-        .flatMap(attempt -> attempt.findShard(shard))
+    return findShardLoad(id, shard)
+        .or(() -> {
+          synchronized (this) {
+            return findShardLoad(id, shard);
+          }
+        })
         .orElseThrow(() ->
             new FdRepairException(
                 ErrorCode.UNAVAILABLE,
                 "node %d has no open load of shard %d".formatted(context.nodeId(), shard)));
+  }
+
+  private Optional<ShardLoad> findShardLoad(AttemptId id, int shard) {
+    return Optional.ofNullable(attemptsByUploadId.get(id.getUploadId()))
+        .flatMap(attempt -> attempt.findShard(shard, id.getAttempt()));
   }
 
   private CompletableFuture<Empty> useAttempt(UploadId id, Consumer<LoadAttempt> action) {

@@ -128,6 +128,20 @@ final class ShardLoad {
         context, request, store, firstWriter.createSibling(), memory, outcome::isDone);
   }
 
+  int getAttemptNumber() {
+    return plan.getId().getAttempt();
+  }
+
+  /** Whether the shard has yet to receive or write rows. */
+  boolean isUploading() {
+    return !uploadResult.isDone();
+  }
+
+  /** Whether all rows are written, so that a later attempt need not repeat the shard. */
+  boolean isUploaded() {
+    return uploadResult.isDone() && !outcome.isCompletedExceptionally();
+  }
+
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
     return blocks.appendBlock(request);
   }

@@ -72,11 +72,24 @@ public final class OperationCoordinator {
     }
   }
 
-  /** Postpones the abort of a load whose client is alive. */
+  /** Postpones the abort or the exclusion of a load whose client is alive. */
   void renewLoadLease(Catalog catalog, long operationId) {
-    OperationDriver driver = currentDrivers.get(operationId);
+    OperationRecord load = catalog.getOperation(operationId);
+    OperationRecord first = load;
+    if (load.getFirstOperationId() != 0) {
+      if (load.hasDecision()) {
+        return;
+      }
+      first = catalog.getOperation(load.getFirstOperationId());
+      stagers.apply(OperationKind.LOAD).renewMemberLease(operationId);
+      // Only the first load's own client keeps it open until it has requested its commit.
+      if (!first.getCommitRequested()) {
+        return;
+      }
+    }
+    OperationDriver driver = currentDrivers.get(first.getId());
     if (driver != null) {
-      setDeadline(driver, catalog, catalog.getOperation(operationId));
+      setDeadline(driver, catalog, first);
     }
   }
 

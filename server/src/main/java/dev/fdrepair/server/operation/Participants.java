@@ -2,6 +2,7 @@ package dev.fdrepair.server.operation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.controller.NodeLossDetector;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Retention;
@@ -41,15 +42,21 @@ public final class Participants {
 
   private final Scheduler scheduler;
   private final Transport transport;
+  private final NodeLossDetector lossDetector;
   private final Supplier<ShardMap> shardMaps;
   private final int nodeId;
   private final Map<Integer, List<ShardBatch>> batchesByShardCount = new HashMap<>();
   private long batchesEpoch = -1;
 
   public Participants(
-      Scheduler scheduler, Transport transport, Supplier<ShardMap> shardMaps, int nodeId) {
+      Scheduler scheduler,
+      Transport transport,
+      NodeLossDetector lossDetector,
+      Supplier<ShardMap> shardMaps,
+      int nodeId) {
     this.scheduler = scheduler;
     this.transport = transport;
+    this.lossDetector = lossDetector;
     this.shardMaps = shardMaps;
     this.nodeId = nodeId;
   }
@@ -211,6 +218,8 @@ public final class Participants {
     }
     return batchesByShardCount.computeIfAbsent(
         shardCount,
-        _ -> ShardBatch.partitionShards(scheduler, transport, shardMap, shardCount, nodeId));
+        _ ->
+            ShardBatch.partitionShards(
+                scheduler, transport, lossDetector, shardMap, shardCount, nodeId));
   }
 }

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.operation;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.client.controller.NodeLossDetector;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -17,13 +18,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The shards whose preferred leaders are about √n consecutive nodes. The coordinator sends a step
  * to one of those nodes, the delegate, so no node makes more than a few times √n calls per step.
- * After a failure the next node is the delegate. Thread-safe.
+ * After a failure the delegate is a node on another host, and then the coordinator. Thread-safe.
  */
 final class ShardBatch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardBatch.class);
+
   /** Up to this many nodes, the coordinator is the only delegate. */
   private static final int MIN_NODES_PER_BATCH = 16;
 
@@ -34,21 +39,32 @@ final class ShardBatch {
 
   private final Scheduler scheduler;
   private final Transport transport;
+  private final NodeLossDetector lossDetector;
   private final List<Integer> delegates;
   private final List<Integer> shards;
   private volatile int delegateIndex;
 
   private ShardBatch(
-      Scheduler scheduler, Transport transport, List<Integer> delegates, List<Integer> shards) {
+      Scheduler scheduler,
+      Transport transport,
+      NodeLossDetector lossDetector,
+      List<Integer> delegates,
+      List<Integer> shards) {
     this.scheduler = scheduler;
     this.transport = transport;
+    this.lossDetector = lossDetector;
     this.delegates = delegates;
     this.shards = shards;
   }
 
   /** Returns the batches of a coordinator on node {@code nodeId}, which serves its own batch. */
   static List<ShardBatch> partitionShards(
-      Scheduler scheduler, Transport transport, ShardMap shardMap, int shardCount, int nodeId) {
+      Scheduler scheduler,
+      Transport transport,
+      NodeLossDetector lossDetector,
+      ShardMap shardMap,
+      int shardCount,
+      int nodeId) {
     int batchSize = Math.max(MIN_NODES_PER_BATCH, (int) Math.sqrt(shardMap.getNodeCount()));
     Map<Integer, List<Integer>> shardsByLeader =
         IntStream.range(0, shardCount)
@@ -68,10 +84,20 @@ final class ShardBatch {
       List<Integer> delegates =
           nodes.contains(nodeId) || shardsByLeader.size() <= batchSize
               ? List.of(nodeId)
-              : Stream.concat(nodes.stream(), Stream.of(nodeId)).toList();
-      batches.add(new ShardBatch(scheduler, transport, delegates, shards));
+              : Stream.concat(selectDelegates(shardMap, nodes), Stream.of(nodeId)).toList();
+      batches.add(new ShardBatch(scheduler, transport, lossDetector, delegates, shards));
     }
     return batches;
+  }
+
+  /** The nodes of one host fail together, and each failed delegate delays the step. */
+  private static Stream<Integer> selectDelegates(ShardMap shardMap, List<Integer> nodes) {
+    String firstHost = shardMap.getAddress(nodes.getFirst()).host();
+    return Stream.concat(
+        Stream.of(nodes.getFirst()),
+        nodes.reversed().stream()
+            .filter(node -> !shardMap.getAddress(node).host().equals(firstHost))
+            .limit(1));
   }
 
   /** Runs {@code step} on this batch's shards, and repeats retryable failures until cancelled. */
@@ -86,14 +112,22 @@ final class ShardBatch {
     int index = delegateIndex;
     long startNanos = scheduler.getNanoTime();
     Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+    int delegate = delegates.get(index);
+    CompletableFuture<OperationCounts> call =
+        transport.call(delegate, DelegateService.RUN_STEP, request, timeout);
+    boolean isCoordinator = index == delegates.size() - 1;
     Futures.onCompletion(
-        transport.call(delegates.get(index), DelegateService.RUN_STEP, request, timeout),
+        isCoordinator ? call : lossDetector.failOnLoss(delegate, call.copy()),
         (counts, failure) -> {
           if (failure == null) {
             result.complete(counts);
           } else if (failure.getCode().isRetryable() && !cancellation.isCancelled()) {
             delegateIndex = (index + 1) % delegates.size();
             boolean wasSlow = scheduler.getNanoTime() - startNanos >= timeout.toNanos() / 2;
+            if (wasSlow) {
+              LOGGER.info(
+                  "The step of delegate {} is repeated: {}", delegate, failure.getMessage());
+            }
             StepRequest nextRequest = wasSlow ? extendTimeout(request) : request;
             scheduler.schedule(RETRY_DELAY, () -> callDelegate(nextRequest, cancellation, result));
           } else {

@@ -29,6 +29,9 @@ public interface Stager {
     return Deadline.COMMIT;
   }
 
+  /** Records that the client of {@code memberId}, which has joined an operation, is alive. */
+  default void renewMemberLease(long memberId) {}
+
   /** The operation aborts with {@code reason} after {@code timeout}. */
   record Deadline(Duration timeout, String reason) {
     /** The time that the shards have for their markers, and for the commit. */

@@ -85,6 +85,17 @@ public final class SimulatedCluster {
       int snapshotInterval,
       int recentPassCount,
       Duration rebuildDelay) {
+    this(simulation, nodeCount, snapshotInterval, recentPassCount, rebuildDelay, 1);
+  }
+
+  /** Each {@code nodesPerHost} consecutive nodes have one host, for the placement of replicas. */
+  SimulatedCluster(
+      Simulation simulation,
+      int nodeCount,
+      int snapshotInterval,
+      int recentPassCount,
+      Duration rebuildDelay,
+      int nodesPerHost) {
     this.rebuildDelay = rebuildDelay;
     this.recentPassCount = recentPassCount;
     this.simulation = simulation;
@@ -93,7 +104,10 @@ public final class SimulatedCluster {
         ClusterConfig.of(
             "simulated",
             IntStream.range(0, nodeCount)
-                .mapToObj(id -> new ClusterConfig.NodeConfig(new NodeAddress("host" + id, 1), ""))
+                .mapToObj(id ->
+                    new NodeAddress(
+                        "host" + id / nodesPerHost, 1 + id % nodesPerHost * NodeAddress.PORT_COUNT))
+                .map(address -> new ClusterConfig.NodeConfig(address, ""))
                 .toList());
 
     this.nextClientId = nodeCount;

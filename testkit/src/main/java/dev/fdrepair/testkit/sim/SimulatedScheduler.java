@@ -84,8 +84,8 @@ public final class SimulatedScheduler implements Scheduler {
     taskDuration = duration;
   }
 
-  /** Makes each later background task with {@code name} take {@code duration}. */
-  public void setBackgroundTaskDuration(String name, Duration duration) {
+  /** Makes each later task with {@code name} take {@code duration}. */
+  public void setNamedTaskDuration(String name, Duration duration) {
     durationsByTaskName.put(name, duration);
   }
 
@@ -167,22 +167,22 @@ public final class SimulatedScheduler implements Scheduler {
       String name, Callable<T> task) {
     var result = new CompletableFuture<T>();
     peakTaskCount = Math.max(peakTaskCount, ++taskCount);
-    runSoon(new Coroutine(name, () -> runTask(task, result))::resume);
+    Duration duration = durationsByTaskName.get(name);
+    Callable<T> delayedTask =
+        duration == null
+            ? task
+            : () -> {
+              sleep(duration);
+              return task.call();
+            };
+    runSoon(new Coroutine(name, () -> runTask(delayedTask, result))::resume);
     return result;
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> startBackgroundTask(
       String name, Callable<T> task) {
-    Duration duration = durationsByTaskName.get(name);
-    return duration == null
-        ? startTask(name, task)
-        : this.<T>startTask(
-            name,
-            () -> {
-              sleep(duration);
-              return task.call();
-            });
+    return startTask(name, task);
   }
 
   /** Suspends the calling task. On the test's own thread, it runs the simulation instead. */

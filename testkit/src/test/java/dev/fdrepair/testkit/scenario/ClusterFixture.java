@@ -65,6 +65,20 @@ final class ClusterFixture implements AutoCloseable {
     return new ClusterFixture(simulation, cluster);
   }
 
+  /** Returns a cluster in which each {@code nodesPerHost} consecutive nodes have one host. */
+  static ClusterFixture createWithSharedHosts(long seed, int nodeCount, int nodesPerHost) {
+    var simulation = new Simulation(seed);
+    return new ClusterFixture(
+        simulation,
+        new SimulatedCluster(
+            simulation,
+            nodeCount,
+            SNAPSHOT_INTERVAL,
+            NodeOptions.DEFAULT_RECENT_PASS_COUNT,
+            NodeOptions.DEFAULT_REBUILD_DELAY,
+            nodesPerHost));
+  }
+
   /** Upserts {@code rows}. The first column is the key. */
   void loadRows(List<String> columns, List<List<String>> rows) {
     var request = LoadRequest.of(TABLE, columns.subList(0, 1), List.of());

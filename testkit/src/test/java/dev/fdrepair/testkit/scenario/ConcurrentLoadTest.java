@@ -11,6 +11,7 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.proto.LoadRecord;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -114,6 +115,35 @@ class ConcurrentLoadTest {
   }
 
   @Test
+  void loadsShareCommitsIfANodeRestartsDuringTheirUploads() {
+    List<CompletableFuture<LoadResult>> loads = startFeeds(8, Duration.ofSeconds(10));
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    fixture.cluster.getProcess(1).kill();
+    fixture.cluster.startNode(1);
+
+    var _ = awaitAll(loads);
+
+    assertThat(countCommits()).isLessThanOrEqualTo(3);
+    assertFeedCount(8);
+  }
+
+  @Test
+  void loadsThatExceedTheMemoryForUploadsWaitForTheOthers() {
+    try (MemoryAccount memory = getMemory(1).openAccount(MemoryPool.LOADS)) {
+      // An upload needs as much free memory as the pool holds, so about eight of them fit.
+      memory.reserveBytes(memory.getAvailableBytes() / 2 - (16 << 20));
+      long startNanos = scheduler.getNanoTime();
+
+      var _ = awaitAll(startFeeds(14, Duration.ofSeconds(30)));
+
+      assertThat(Duration.ofNanos(scheduler.getNanoTime() - startNanos))
+          .isBetween(Duration.ofSeconds(60), Duration.ofSeconds(100));
+    }
+    assertThat(readCount).hasValue(14);
+    assertFeedCount(14);
+  }
+
+  @Test
   void nodesReleaseTheUploadOfAKilledClient() {
     SimulatedProcess process = fixture.cluster.startClientProcess();
     var _ = startFeed(fixture.cluster.connectClient(process), REQUEST, 0, Duration.ofMinutes(5));
@@ -183,6 +213,14 @@ class ConcurrentLoadTest {
 
   private List<LoadResult> awaitAll(List<CompletableFuture<LoadResult>> loads) {
     return scheduler.await(Futures.collectResults(loads));
+  }
+
+  private long countCommits() {
+    return fixture.admin.getLoadHistory(TABLE).getLoadsList().stream()
+        .skip(1)
+        .map(LoadRecord::getTimeMillis)
+        .distinct()
+        .count();
   }
 
   private MemoryBudget getMemory(int node) {

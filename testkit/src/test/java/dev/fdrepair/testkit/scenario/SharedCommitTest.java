@@ -180,6 +180,31 @@ class SharedCommitTest {
   }
 
   @Test
+  void slowMembersOfLiveClientsShareTheCommit() {
+    try (ClusterFixture fixture = createFixture(1)) {
+      Scheduler scheduler = fixture.client.getEnvironment().scheduler();
+      List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+      for (int feed = 0; feed < 4; feed++) {
+        Duration stagingTime = Duration.ofSeconds(5 + 30L * feed);
+        var source = new ListRowSource(COLUMNS, List.of(List.of("own" + feed, "x", "u")));
+        loads.add(
+            scheduler.startTask(
+                "feed",
+                () ->
+                    fixture
+                        .client
+                        .getLoader()
+                        .withRejects(0, _ -> scheduler.sleep(stagingTime))
+                        .loadRows(REQUEST, source, _ -> {})));
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+      }
+
+      assertThat(awaitAll(fixture, loads)).map(LoadResult::number).containsExactly(2, 3, 4, 5);
+      assertOneDecision(fixture);
+    }
+  }
+
+  @Test
   void memberOfAKilledClientIsExcluded() {
     try (ClusterFixture fixture = createFixture(1)) {
       SimulatedProcess process = fixture.cluster.startClientProcess();

@@ -49,6 +49,6 @@ class SlowScanTest {
   }
 
   private static void setMergeDuration(ClusterFixture fixture, Duration duration) {
-    fixture.cluster.getProcess(0).getScheduler().setBackgroundTaskDuration("shard-read", duration);
+    fixture.cluster.getProcess(0).getScheduler().setNamedTaskDuration("shard-read", duration);
   }
 }
