@@ -31,6 +31,12 @@ public interface Transport extends AutoCloseable {
   CompletableFuture<?> probeHost(int nodeId, Duration timeout);
 
   /**
+   * Whether the connection of {@code trafficClass} to a node has received anything within {@code
+   * period}.
+   */
+  boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period);
+
+  /**
    * Sets the listener that receives a node's id when an established connection to that node closes.
    * It runs on a network thread, and must not block.
    */

@@ -88,6 +88,18 @@ class NettyTransportTest {
   }
 
   @Test
+  void connectionThatHasAnsweredCountsAsResponsive() throws IOException {
+    startCluster("127.0.0.1");
+    Transport client = cluster.connectClient(Role.WRITER);
+
+    assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+
+    assertThat(client.hasReceivedWithin(0, ECHO.trafficClass(), Duration.ofHours(1))).isTrue();
+    assertThat(client.hasReceivedWithin(0, ECHO.trafficClass(), Duration.ZERO)).isFalse();
+    assertThat(client.hasReceivedWithin(0, TrafficClass.PASS, Duration.ofHours(1))).isFalse();
+  }
+
+  @Test
   void incompleteHandshakesAreBounded() throws IOException {
     startCluster("127.0.0.1");
     int port = cluster.directory.readConfig().getNode(0).address().port();

@@ -9,6 +9,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -52,16 +53,22 @@ public final class RequestServer {
 
   /**
    * Yields the response. It fails with FENCED if {@code requestInterval} ends before that, and with
-   * UNAVAILABLE if the worker fails.
+   * UNAVAILABLE if the worker fails. A repeated request joins the one that is still queued, so that
+   * a late worker neither holds nor answers it several times.
    */
   public synchronized CompletableFuture<byte[]> submitRequest(int requestInterval, byte[] message) {
     var response = new CompletableFuture<byte[]>();
     if (isClosed || requestInterval < interval) {
       return CompletableFuture.failedFuture(createRefusal());
     }
+    for (Request queued : queue) {
+      if (queued.interval == requestInterval && Arrays.equals(queued.message, message)) {
+        return queued.response.copy();
+      }
+    }
     queue.add(new Request(requestInterval, message, response));
     startTask();
-    return response;
+    return response.copy();
   }
 
   public synchronized void setHandler(UnaryOperator<byte[]> newHandler) {

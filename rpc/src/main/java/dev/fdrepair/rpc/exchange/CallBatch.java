@@ -10,6 +10,7 @@ import dev.fdrepair.rpc.proto.WorkerRequest;
 import dev.fdrepair.rpc.proto.WorkerRequests;
 import dev.fdrepair.rpc.proto.WorkerResponse;
 import dev.fdrepair.rpc.proto.WorkerResponses;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,12 +25,14 @@ final class CallBatch {
   private static final int MAX_SHARED_BYTES = Transport.MAX_MESSAGE_BYTES / 8;
 
   private final HostContext host;
+  private final Duration timeout;
   private final ListMultimap<Integer, Call> callsByNode =
       MultimapBuilder.treeKeys().arrayListValues().build();
 
   private record Call(WorkerRequest request, CompletableFuture<WorkerResponse> response) {}
 
-  CallBatch(HostContext host) {
+  CallBatch(HostContext host, Duration timeout) {
+    this.timeout = timeout;
     this.host = host;
   }
 
@@ -86,8 +89,7 @@ final class CallBatch {
     Futures.onCompletion(
         node == host.localNode()
             ? host.mailbox().getWorkerHost().thenCompose(local -> local.callWorkers(requests))
-            : host.transport()
-                .call(node, ExchangeService.CALL_WORKERS, requests, EncodedRequests.CALL_TIMEOUT),
+            : host.transport().call(node, ExchangeService.CALL_WORKERS, requests, timeout),
         (responses, failure) -> {
           for (int index = 0; index < calls.size(); index++) {
             if (failure == null) {

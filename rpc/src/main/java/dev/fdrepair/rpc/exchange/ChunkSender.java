@@ -4,6 +4,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.time.Duration;
@@ -21,7 +22,6 @@ final class ChunkSender {
   /** Bounds the network queues that interactive messages share with the exchange. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Longer than any pause that the coordinator tolerates in a worker. */
@@ -54,13 +54,14 @@ final class ChunkSender {
    * one-way message, a call that fails makes the transport look for a relay.
    */
   void sendRepeatRequest(Delivery header) {
-    var _ = transport.call(header.nodeId(), ExchangeService.REPEAT, header.chunk(), CALL_TIMEOUT);
+    var _ =
+        transport.call(
+            header.nodeId(), ExchangeService.REPEAT, header.chunk(), RetryTimeouts.FIRST_TIMEOUT);
   }
 
   /** Sends the chunk once, ahead of the queue, and yields its acknowledgement. */
   CompletableFuture<?> sendOnce(Delivery delivery) {
-    return transport.call(
-        delivery.nodeId(), ExchangeService.DELIVER, delivery.chunk(), CALL_TIMEOUT);
+    return deliverChunk(delivery, RetryTimeouts.FIRST_TIMEOUT);
   }
 
   /** Like {@link #sendOnce}, but the receiver sends no acknowledgement. */
@@ -70,7 +71,7 @@ final class ChunkSender {
 
   private void fillWindow() {
     for (Delivery next = pollQueue(); next != null; next = pollQueue()) {
-      sendUntil(next, scheduler.getNanoTime() + DELIVERY_TIMEOUT.toNanos());
+      sendUntilDelivered(next, scheduler.getNanoTime());
     }
   }
 
@@ -82,18 +83,22 @@ final class ChunkSender {
     return next;
   }
 
-  private void sendUntil(Delivery delivery, long deadlineNanos) {
+  private CompletableFuture<?> deliverChunk(Delivery delivery, Duration timeout) {
+    return transport.call(delivery.nodeId(), ExchangeService.DELIVER, delivery.chunk(), timeout);
+  }
+
+  private void sendUntilDelivered(Delivery delivery, long startNanos) {
     if (mailbox.isClosed()) {
       return;
     }
     Futures.onCompletion(
-        sendOnce(delivery),
+        deliverChunk(delivery, RetryTimeouts.computeTimeout(scheduler.getNanoTime() - startNanos)),
         (_, failure) -> {
           if (failure == null) {
             releaseWindow(delivery);
           } else if (failure.getCode().isRetryable()
-              && scheduler.getNanoTime() - deadlineNanos < 0) {
-            scheduler.schedule(RETRY_DELAY, () -> sendUntil(delivery, deadlineNanos));
+              && scheduler.getNanoTime() - startNanos < DELIVERY_TIMEOUT.toNanos()) {
+            scheduler.schedule(RETRY_DELAY, () -> sendUntilDelivered(delivery, startNanos));
           } else {
             mailbox.close(
                 new FdRepairException(

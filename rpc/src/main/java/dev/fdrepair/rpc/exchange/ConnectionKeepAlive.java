@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  * no firewall or tunnel discards the state of an idle connection.
  */
 public final class ConnectionKeepAlive {
-  private static final Method<Empty, Empty> PING =
+  /** Every node answers it on its network thread. */
+  public static final Method<Empty, Empty> PING =
       Method.of("exchange.ping", Role.NODE, Empty.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.PASS);
 

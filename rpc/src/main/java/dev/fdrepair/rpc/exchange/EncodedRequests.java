@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** {@link PeerRequests} whose messages pass through a {@link PayloadCodec}. */
 abstract class EncodedRequests implements PeerRequests {
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final Scheduler scheduler;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.Int64Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.proto.HostTimes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -198,7 +199,7 @@ final class Hedger {
             node,
             ExchangeService.GET_TIMES,
             Int64Value.of(host.exchangeId()),
-            EncodedRequests.CALL_TIMEOUT);
+            RetryTimeouts.FIRST_TIMEOUT);
   }
 
   /** Adjacent nodes are often slow together, so the samples are spread over the cluster. */
@@ -268,7 +269,7 @@ final class Hedger {
                 host.state().getAssignment().liveNodes().getLast(),
                 ExchangeService.ADMIT_STANDBY,
                 Int64Value.of(host.exchangeId()),
-                EncodedRequests.CALL_TIMEOUT),
+                RetryTimeouts.FIRST_TIMEOUT),
         (isAdmitted, failure) -> {
           if (failure == null && isAdmitted.getValue()) {
             startStandby(worker, node);

@@ -17,10 +17,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Gives a {@link Replay} on any node what this host has logged for its worker. Thread-safe. */
 final class LogServer {
-  /** Covers both holds, and the reading of spilled rounds. */
-  static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(1);
+
+  /** A request can be held for an epoch, and then for its senders. */
+  static final Duration MAX_TOTAL_HOLD_TIME = MAX_HOLD_TIME.multipliedBy(2);
 
   private static final int CHUNK_BYTES = 2 << 20;
 

@@ -6,6 +6,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.proto.WorkerCall;
 import dev.fdrepair.rpc.proto.WorkerRequest;
 import dev.fdrepair.rpc.proto.WorkerResponse;
@@ -94,7 +95,7 @@ final class LogicalRequests extends EncodedRequests {
 
   @Override
   List<CompletableFuture<ByteString>> startCalls(List<Integer> workers, byte[][] messages) {
-    var batch = new CallBatch(host);
+    var batch = new CallBatch(host, RetryTimeouts.FIRST_TIMEOUT);
     List<CompletableFuture<ByteString>> responses = new ArrayList<>();
     for (int index = 0; index < messages.length; index++) {
       responses.add(callWorker(workers.get(index), messages[index], batch));
@@ -127,7 +128,7 @@ final class LogicalRequests extends EncodedRequests {
       throw createMismatch("makes another call");
     }
     var result = new CompletableFuture<ByteString>();
-    addCall(call, result, batch);
+    addCall(call, result, batch, host.scheduler().getNanoTime());
     return result;
   }
 
@@ -174,14 +175,17 @@ final class LogicalRequests extends EncodedRequests {
         && assignment.getGeneration(worker) == generation.getNow(-1);
   }
 
-  private void sendCall(WorkerCall call, CompletableFuture<ByteString> result) {
-    var batch = new CallBatch(host);
-    addCall(call, result, batch);
+  private void sendCall(WorkerCall call, CompletableFuture<ByteString> result, long startNanos) {
+    var batch =
+        new CallBatch(
+            host, RetryTimeouts.computeTimeout(host.scheduler().getNanoTime() - startNanos));
+    addCall(call, result, batch, startNanos);
     batch.sendCalls();
   }
 
   /** Repeats {@code call} until it is answered, also on another node if its callee moves. */
-  private void addCall(WorkerCall call, CompletableFuture<ByteString> result, CallBatch batch) {
+  private void addCall(
+      WorkerCall call, CompletableFuture<ByteString> result, CallBatch batch, long startNanos) {
     if (mailbox.isClosed()) {
       return;
     }
@@ -204,7 +208,9 @@ final class LogicalRequests extends EncodedRequests {
           if (failure == null && response.hasData() && tryLogCall(request, node, response)) {
             result.complete(response.getData());
           } else if (!isCurrent(request, host.state().getAssignment())) {
-            host.scheduler().schedule(MOVE_RETRY_DELAY, () -> sendCall(call, result));
+            host.scheduler()
+                .schedule(
+                    MOVE_RETRY_DELAY, () -> sendCall(call, result, host.scheduler().getNanoTime()));
           } else if (failure != null && failure.getCode() == ErrorCode.FENCED) {
             result.completeExceptionally(createMismatch("makes another call"));
           } else if (failure != null && !failure.getCode().isRetryable()) {
@@ -216,7 +222,8 @@ final class LogicalRequests extends EncodedRequests {
             }
             host.scheduler()
                 .schedule(
-                    failure == null ? MOVE_RETRY_DELAY : RETRY_DELAY, () -> sendCall(call, result));
+                    failure == null ? MOVE_RETRY_DELAY : RETRY_DELAY,
+                    () -> sendCall(call, result, startNanos));
           }
         });
   }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * only the worker's task may call the methods that block, except {@link #awaitConcurrently}.
  */
 final class Mailbox {
+  private static final int MAX_CHECKS_PER_REPEAT = 8;
+
   private final Scheduler scheduler;
   private final MemoryAccount memory;
   private final CompletableFuture<FdRepairException> closure = new CompletableFuture<>();
@@ -98,14 +100,21 @@ final class Mailbox {
     return getMessage(tag, senderIndex).content;
   }
 
-  /** Returns the expected messages of which nothing has arrived since before the previous call. */
+  /**
+   * Returns the expected messages of which nothing has arrived since before the previous call. A
+   * message is usually late and not lost, so the intervals at which it is returned double.
+   */
   synchronized List<MessageId> listOverdueMessages() {
     List<MessageId> overdueIds = new ArrayList<>();
     messages.forEach((id, message) -> {
-      if (message.isOverdue && message.receivedOffsets.isEmpty()) {
+      int checkCount = message.checkCount++;
+      boolean isDue =
+          checkCount < MAX_CHECKS_PER_REPEAT
+              ? Integer.bitCount(checkCount) == 1
+              : checkCount % MAX_CHECKS_PER_REPEAT == 0;
+      if (isDue && message.receivedOffsets.isEmpty()) {
         overdueIds.add(id);
       }
-      message.isOverdue = true;
     });
     return overdueIds;
   }
@@ -227,7 +236,7 @@ final class Mailbox {
     long reservedBytes;
 
     /** Guarded by the mailbox. */
-    boolean isOverdue;
+    int checkCount;
 
     private long receivedBytes;
     private boolean isComplete;

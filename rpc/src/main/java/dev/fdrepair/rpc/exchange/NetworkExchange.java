@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
@@ -43,6 +44,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   /** A missing message is requested again after between one and two of these intervals. */
   private static final Duration REPEAT_INTERVAL = Duration.ofMillis(400);
+
+  /** A worker may await a message from every other one, and then requests up to 200 per second. */
+  private static final Duration REPEAT_INTERVAL_PER_WORKER = Duration.ofMillis(5);
 
   private static final byte[] NO_BYTES = {};
 
@@ -317,7 +321,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** Requests overdue messages, which may have been lost, until the exchange closes. */
   void scheduleRepeatRequests() {
     scheduler.schedule(
-        REPEAT_INTERVAL,
+        Comparators.max(REPEAT_INTERVAL, REPEAT_INTERVAL_PER_WORKER.multipliedBy(getWorkerCount())),
         () -> {
           mailbox
               .listOverdueMessages()

@@ -9,8 +9,10 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.exchange.RoundTrace;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.PeerRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -68,18 +70,20 @@ final class NetworkRequests extends EncodedRequests {
               .setExchangeId(workers.exchangeId())
               .setInterval(server.getInterval())
               .setData(UnsafeByteOperations.unsafeWrap(message));
-      sendRequest(worker, request.build(), response);
+      sendRequest(worker, request.build(), response, scheduler.getNanoTime());
     }
     return response;
   }
 
-  private void sendRequest(int worker, PeerRequest request, CompletableFuture<ByteString> result) {
+  private void sendRequest(
+      int worker, PeerRequest request, CompletableFuture<ByteString> result, long startNanos) {
     if (mailbox.isClosed()) {
       return;
     }
     int nodeId = sender.getWorkers().nodeIds().get(worker);
+    Duration timeout = RetryTimeouts.computeTimeout(scheduler.getNanoTime() - startNanos);
     Futures.onCompletion(
-        transport.call(nodeId, ExchangeService.REQUEST, request, CALL_TIMEOUT),
+        transport.call(nodeId, ExchangeService.REQUEST, request, timeout),
         (BytesValue response, @Nullable FdRepairException failure) -> {
           if (failure == null) {
             result.complete(response.getValue());
@@ -90,7 +94,7 @@ final class NetworkRequests extends EncodedRequests {
               // The worker may only be late. If it is unreachable, this fails the exchange.
               sender.pingWorker(worker);
             }
-            scheduler.schedule(RETRY_DELAY, () -> sendRequest(worker, request, result));
+            scheduler.schedule(RETRY_DELAY, () -> sendRequest(worker, request, result, startNanos));
           }
         });
   }

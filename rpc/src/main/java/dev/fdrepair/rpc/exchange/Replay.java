@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.proto.LogChunk;
 import dev.fdrepair.rpc.proto.LogExcerpt;
 import dev.fdrepair.rpc.proto.LogRequest;
@@ -180,10 +181,9 @@ final class Replay {
     FanOut.startCalls(
         nodes.size(),
         index -> {
-          long deadlineNanos =
-              host.scheduler().getNanoTime() + ChunkSender.DELIVERY_TIMEOUT.toNanos();
+          long startNanos = host.scheduler().getNanoTime();
           retryRequest(
-              nodes.get(index), requests.get(index), responses.get(index), change, deadlineNanos);
+              nodes.get(index), requests.get(index), responses.get(index), change, startNanos);
           return responses.get(index);
         });
     CompletableFuture<List<ByteString>> excerpts = Futures.collectResults(responses);
@@ -239,22 +239,26 @@ final class Replay {
       LogRequest request,
       CompletableFuture<ByteString> result,
       CompletableFuture<?> change,
-      long deadlineNanos) {
+      long startNanos) {
     if (change.isDone() || mailbox.isClosed()) {
       return;
     }
+    Duration timeout =
+        RetryTimeouts.computeTimeout(host.scheduler().getNanoTime() - startNanos)
+            .plus(LogServer.MAX_TOTAL_HOLD_TIME);
     Futures.onCompletion(
-        readChunks(node, request),
+        readChunks(node, request, timeout),
         (chunk, failure) -> {
           if (failure == null && chunk.getIsDropped()) {
             result.completeExceptionally(HostLog.createDroppedFailure());
           } else if (failure == null) {
             result.complete(chunk.getData());
           } else if (failure.getCode().isRetryable()
-              && host.scheduler().getNanoTime() - deadlineNanos < 0) {
+              && host.scheduler().getNanoTime() - startNanos
+                  < ChunkSender.DELIVERY_TIMEOUT.toNanos()) {
             host.scheduler()
                 .schedule(
-                    RETRY_DELAY, () -> retryRequest(node, request, result, change, deadlineNanos));
+                    RETRY_DELAY, () -> retryRequest(node, request, result, change, startNanos));
           } else {
             result.completeExceptionally(
                 new FdRepairException(
@@ -266,9 +270,9 @@ final class Replay {
   }
 
   /** Yields a chunk that has all data from the offset of {@code request} on. */
-  private CompletableFuture<LogChunk> readChunks(int node, LogRequest request) {
+  private CompletableFuture<LogChunk> readChunks(int node, LogRequest request, Duration timeout) {
     return host.transport()
-        .call(node, ExchangeService.READ_LOG, request, LogServer.READ_TIMEOUT)
+        .call(node, ExchangeService.READ_LOG, request, timeout)
         .thenCompose(chunk -> {
           if (!chunk.getHasMore()) {
             return CompletableFuture.completedFuture(chunk);
@@ -277,7 +281,7 @@ final class Replay {
               request.toBuilder()
                   .setExcerptId(chunk.getExcerptId())
                   .setOffset(request.getOffset() + chunk.getData().size());
-          return readChunks(node, next.build())
+          return readChunks(node, next.build(), timeout)
               .thenApply(
                   rest -> rest.toBuilder().setData(chunk.getData().concat(rest.getData())).build());
         });

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -22,6 +23,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +120,15 @@ public final class NettyTransport implements Transport {
     return credentials;
   }
 
+  /** Logs each time that a network thread is late, until {@code scheduler} is closed. */
+  public void startStallLog(Scheduler scheduler) {
+    for (TrafficClass trafficClass : List.of(TrafficClass.INTERACTIVE, TrafficClass.BULK)) {
+      resources
+          .getGroup(trafficClass)
+          .forEach(loop -> new StallLogger(scheduler, loop, this::getConnectionCount).start());
+    }
+  }
+
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       int nodeId, Method<Q, R> method, Q request, Duration timeout) {
@@ -157,6 +168,12 @@ public final class NettyTransport implements Transport {
   public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
     return CompletableFuture.completedFuture(nodeId)
         .thenCompose(id -> resources.probeHost(addresses.getAddress(id), timeout));
+  }
+
+  @Override
+  public boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period) {
+    OutboundConnection connection = connections.get(new Route(nodeId, trafficClass));
+    return connection != null && connection.hasReceivedWithin(period);
   }
 
   @Override
@@ -263,7 +280,11 @@ public final class NettyTransport implements Transport {
     EventLoop eventLoop = resources.getGroup(route.trafficClass()).next();
     var connection =
         new OutboundConnection(
-            route, addresses, eventLoop, nodeId -> disconnectionListener.accept(nodeId));
+            route,
+            addresses,
+            timeout -> probeHost(route.nodeId(), timeout),
+            eventLoop,
+            nodeId -> disconnectionListener.accept(nodeId));
     eventLoop.execute(() -> {
       if (localNode == null) {
         credentials.reloadIfDue();

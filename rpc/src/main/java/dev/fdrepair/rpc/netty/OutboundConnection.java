@@ -6,6 +6,7 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.CertificateErrors;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -22,14 +23,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of one connection. It queues requests until the handshake completes, and is
- * never reopened. Only {@link #isClosed} may be called outside its event loop.
+ * never reopened. Only {@link #isClosed} and {@link #hasReceivedWithin} may be called outside its
+ * event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
@@ -39,9 +43,21 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   /** TCP takes minutes to detect a partition, and to resume after one. */
   private static final int MAX_UNANSWERED_PROBES = 10;
 
+  /**
+   * All nodes have a connection for passes to a busy node, and would add their handshakes to its
+   * load at once. So such a connection gets this many probes if the node's machine answers.
+   */
+  private static final int MAX_UNANSWERED_PROBES_OF_BUSY_NODE = 35;
+
+  /** Early enough that TCP soon resumes after a partition that has ended by then. */
+  private static final int PROBES_BEFORE_HOST_PROBE = 4;
+
+  private static final Duration HOST_PROBE_TIMEOUT = Duration.ofMillis(2_500);
+
   private final Route route;
   private final NodeAddresses addresses;
   private final NodeAddress address;
+  private final Function<Duration, CompletableFuture<?>> hostProber;
   private final EventLoop eventLoop;
   private final IntConsumer disconnectionListener;
   private final Map<Integer, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
@@ -53,6 +69,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private boolean isProbeScheduled;
   private boolean hasUnansweredWrite;
   private int unansweredProbeCount;
+  private volatile boolean isHostRunning;
+  private volatile long lastReceiveNanos = System.nanoTime();
 
   private enum State {
     CONNECTING,
@@ -63,11 +81,13 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   OutboundConnection(
       Route route,
       NodeAddresses addresses,
+      Function<Duration, CompletableFuture<?>> hostProber,
       EventLoop eventLoop,
       IntConsumer disconnectionListener) {
     this.route = route;
     this.addresses = addresses;
     this.address = addresses.getAddress(route.nodeId());
+    this.hostProber = hostProber;
     this.eventLoop = eventLoop;
     this.disconnectionListener = disconnectionListener;
   }
@@ -78,6 +98,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   boolean isClosed() {
     return state == State.CLOSED;
+  }
+
+  boolean hasReceivedWithin(Duration period) {
+    return state == State.OPEN && System.nanoTime() - lastReceiveNanos < period.toNanos();
   }
 
   void connect(ChannelResources resources, Authenticator authenticator, Role role) {
@@ -195,6 +219,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   public void channelReadComplete(ChannelHandlerContext context) {
     hasUnansweredWrite = false;
     unansweredProbeCount = 0;
+    lastReceiveNanos = System.nanoTime();
   }
 
   @Override
@@ -243,9 +268,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (isClosed() || (state == State.OPEN && !hasUnansweredWrite && pendingCalls.isEmpty())) {
       return;
     }
-    if (unansweredProbeCount >= MAX_UNANSWERED_PROBES) {
-      close(
-          "no answer for " + PROBE_INTERVAL.multipliedBy(MAX_UNANSWERED_PROBES).toSeconds() + " s");
+    if (unansweredProbeCount == PROBES_BEFORE_HOST_PROBE
+        && route.trafficClass() == TrafficClass.PASS) {
+      isHostRunning = false;
+      hostProber.apply(HOST_PROBE_TIMEOUT).thenRun(() -> isHostRunning = true);
+    }
+    int maxProbeCount = isHostRunning ? MAX_UNANSWERED_PROBES_OF_BUSY_NODE : MAX_UNANSWERED_PROBES;
+    if (unansweredProbeCount >= maxProbeCount) {
+      close("no answer for " + PROBE_INTERVAL.multipliedBy(maxProbeCount).toSeconds() + " s");
     } else if (unansweredProbeCount++ > 0) {
       sendFrame(Frame.encodePing());
     }

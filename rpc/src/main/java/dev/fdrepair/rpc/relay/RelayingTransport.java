@@ -1,7 +1,9 @@
 package dev.fdrepair.rpc.relay;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -20,6 +22,9 @@ import java.util.function.IntConsumer;
 public final class RelayingTransport implements Transport {
   private static final Set<ErrorCode> LINK_FAILURES =
       Set.of(ErrorCode.TIMEOUT, ErrorCode.CONNECTION_LOST, ErrorCode.UNAVAILABLE);
+
+  /** A working connection with a pending call receives a ping every two seconds. */
+  private static final Duration MAX_PING_INTERVAL = Duration.ofMillis(2_500);
 
   private final Transport directTransport;
   private final Forwarder forwarder;
@@ -58,11 +63,22 @@ public final class RelayingTransport implements Transport {
     Futures.onCompletion(
         response,
         (_, failure) -> {
-          if (failure != null && LINK_FAILURES.contains(failure.getCode())) {
+          if (failure != null
+              && LINK_FAILURES.contains(failure.getCode())
+              && !isOnlyLate(route, method, timeout, failure)) {
             routes.reportFailure(route, method.trafficClass());
           }
         });
     return response;
+  }
+
+  /** A search for a relay would only add to the load of a node whose link works. */
+  private boolean isOnlyLate(
+      Route route, Method<?, ?> method, Duration timeout, FdRepairException failure) {
+    return route.isDirect()
+        && failure.getCode() == ErrorCode.TIMEOUT
+        && directTransport.hasReceivedWithin(
+            route.targetId(), method.trafficClass(), Comparators.min(timeout, MAX_PING_INTERVAL));
   }
 
   @Override
@@ -73,6 +89,11 @@ public final class RelayingTransport implements Transport {
   @Override
   public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
     return directTransport.probeHost(nodeId, timeout);
+  }
+
+  @Override
+  public boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period) {
+    return directTransport.hasReceivedWithin(nodeId, trafficClass, period);
   }
 
   @Override

@@ -8,14 +8,44 @@ import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OutboundConnectionTest {
+  @ParameterizedTest
+  @CsvSource({"PASS, true, 36", "PASS, false, 11", "INTERACTIVE, true, 11"})
+  void silentConnectionOfAPassStaysLongerIfItsMachineAnswers(
+      TrafficClass trafficClass, boolean isHostRunning, int expectedSeconds) {
+    var config =
+        new ClusterConfig("cluster", 2, List.of(new NodeConfig(NodeAddress.parse("db1:7400"), "")));
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    var connection =
+        new OutboundConnection(
+            new Route(0, trafficClass),
+            new NodeAddresses(config),
+            _ -> isHostRunning ? CompletableFuture.allOf() : new CompletableFuture<>(),
+            channel.eventLoop(),
+            _ -> {});
+    connection.sendFrame(Frame.encodePing());
+
+    int seconds = 0;
+    for (; !connection.isClosed(); seconds++) {
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+
+    assertThat(seconds).isEqualTo(expectedSeconds);
+  }
+
   @Test
   void callAfterAFailedHandshakeGetsItsCause() {
     var method = Method.of("test.ping", Role.READER, Empty.parser(), Empty.parser());
@@ -25,6 +55,7 @@ class OutboundConnectionTest {
         new OutboundConnection(
             new Route(0, method.trafficClass()),
             new NodeAddresses(config),
+            _ -> new CompletableFuture<>(),
             new EmbeddedChannel().eventLoop(),
             _ -> {});
     var call = new PendingCall<Empty>(1, method, new CompletableFuture<>());

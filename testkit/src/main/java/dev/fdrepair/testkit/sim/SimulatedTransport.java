@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.sim;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
@@ -34,6 +36,7 @@ public final class SimulatedTransport implements Transport {
   /** The other transports that have called this one, and have a disconnection listener. */
   private final Set<SimulatedTransport> connectedCallers = new LinkedHashSet<>();
 
+  private final Table<Integer, TrafficClass, Long> responseNanosByRoute = HashBasedTable.create();
   private @Nullable IntConsumer disconnectionListener;
   private boolean isClosed;
 
@@ -46,6 +49,8 @@ public final class SimulatedTransport implements Transport {
       @Nullable CompletableFuture<ByteString> response) {
     void completeResponse(ByteString responsePayload) {
       caller.countTraffic(method, 0, responsePayload.size());
+      caller.responseNanosByRoute.put(
+          targetId, method.trafficClass(), caller.scheduler.getNanoTime());
       caller.scheduler.runInProcess(
           () -> Objects.requireNonNull(response).complete(responsePayload));
     }
@@ -104,6 +109,13 @@ public final class SimulatedTransport implements Transport {
         };
     network.transmitMessage(endpointId, nodeId, acceptAction, () -> {});
     return scheduler.withTimeout(result, timeout, "the host probe");
+  }
+
+  /** Only responses count, because simulated connections have no pings. */
+  @Override
+  public boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period) {
+    Long responseNanos = responseNanosByRoute.get(nodeId, trafficClass);
+    return responseNanos != null && scheduler.getNanoTime() - responseNanos < period.toNanos();
   }
 
   /** Simulated endpoints are addressed by id, so an address changes nothing. */

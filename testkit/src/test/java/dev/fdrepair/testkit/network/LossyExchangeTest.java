@@ -17,11 +17,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,39 @@ class LossyExchangeTest {
       simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
 
       assertThat(workers).isCompleted();
+    }
+  }
+
+  @Test
+  void responseThatTakesLongerThanTheFirstTimeoutArrives() {
+    try (var simulation = new Simulation(1)) {
+      simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> Duration.ofSeconds(method.equals("exchange.request") ? 5 : 0));
+
+      assertThat(countHandlerCalls(simulation, Duration.ZERO)).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void lateWorkerAnswersARepeatedRequestOnce() {
+    try (var simulation = new Simulation(1)) {
+      assertThat(countHandlerCalls(simulation, Duration.ofSeconds(20))).isOne();
+    }
+  }
+
+  @Test
+  void requestsForALateMessageBecomeRare() {
+    try (var simulation = new Simulation(1)) {
+      List<String> methods = new ArrayList<>();
+      simulation.getNetwork().setRequestListener(methods::add);
+      var _ = startWorker(simulation, List.of(0, 1), 0);
+      var _ = startWorker(simulation, List.of(0, 1), 1, (_, _) -> {});
+
+      simulation.runFor(Duration.ofSeconds(20));
+
+      assertThat(Collections.frequency(methods, "exchange.repeat")).isBetween(5, 10);
     }
   }
 
@@ -180,6 +215,34 @@ class LossyExchangeTest {
         .getScheduler()
         .startTask(
             "worker", Executors.callable(() -> job.accept(exchange, process.getScheduler())));
+  }
+
+  /** Completes one call to a worker that starts to serve after {@code delay}. */
+  private static int countHandlerCalls(Simulation simulation, Duration delay) {
+    var callCount = new AtomicInteger();
+    var _ =
+        startWorker(
+            simulation,
+            List.of(0, 1),
+            0,
+            (exchange, scheduler) -> {
+              scheduler.sleep(delay);
+              exchange
+                  .getRequests()
+                  .serveRequests(request -> {
+                    callCount.incrementAndGet();
+                    return request;
+                  });
+            });
+    CompletableFuture<?> caller =
+        startWorker(
+            simulation,
+            List.of(0, 1),
+            1,
+            (exchange, _) -> exchange.getRequests().callWorkers(Map.of(0, new byte[1])));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(caller).isCompleted();
+    return callCount.get();
   }
 
   private static void checkRequests(Exchange exchange, Scheduler scheduler) {

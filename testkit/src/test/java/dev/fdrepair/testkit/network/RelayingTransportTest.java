@@ -75,6 +75,21 @@ class RelayingTransportTest {
   }
 
   @Test
+  void lateResponseOnAWorkingLinkStartsNoSearch() {
+    network.setRequestDelays(_ -> TIMEOUT.multipliedBy(2));
+    CompletableFuture<JobId> lateCall = transports.get(CALLER).call(TARGET, ECHO, MESSAGE, TIMEOUT);
+    network.setRequestDelays(_ -> Duration.ZERO);
+    simulation.runFor(TIMEOUT.dividedBy(2));
+    List<String> methodNames = new ArrayList<>();
+    network.setRequestListener(methodNames::add);
+
+    assertThat(callTarget()).isCompletedWithValue(MESSAGE);
+
+    assertThat(lateCall).isCompletedExceptionally();
+    assertThat(methodNames).containsExactly(ECHO.name());
+  }
+
+  @Test
   void relayDoesNotRaiseTheRoleOfAClient() {
     SimulatedProcess process = simulation.startProcess(NODE_COUNT, simulation.createDisk());
     Transport client =
