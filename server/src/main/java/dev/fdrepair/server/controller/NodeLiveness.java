@@ -20,6 +20,12 @@ public final class NodeLiveness {
   /** A node is down after this much silence, in addition to two retry intervals of heartbeats. */
   private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_500);
 
+  /**
+   * The leader sends heartbeats to itself too. If none arrives from any node for longer than this,
+   * the leader is late, and the excess counts as no node's silence.
+   */
+  private static final Duration MAX_RECEIVE_GAP = Duration.ofMillis(1_250);
+
   /** Shorter than the timeout of the callers that request the cluster's status. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(1_500);
 
@@ -32,6 +38,10 @@ public final class NodeLiveness {
   private final Supplier<List<Integer>> nodesSupplier;
   private final List<Integer> initialNodes;
   private final Map<Integer, NodeEntry> entriesByNode = new HashMap<>();
+  private OptionalLong lastReceiveNanos = OptionalLong.empty();
+
+  /** The sum of the excesses over {@link #MAX_RECEIVE_GAP}, up to the last heartbeat. */
+  private long stalledNanos;
 
   private static final class NodeEntry {
     NodeStatus status;
@@ -83,7 +93,10 @@ public final class NodeLiveness {
     NodeEntry entry = getEntry(status.getId());
     entry.processStartNanos = OptionalLong.of(status.getStartNanos());
     entry.status = status;
-    entry.heartbeatNanos = nanoClock.getAsLong();
+    long nowNanos = nanoClock.getAsLong();
+    entry.heartbeatNanos = subtractStalls(nowNanos);
+    stalledNanos = nowNanos - entry.heartbeatNanos;
+    lastReceiveNanos = OptionalLong.of(nowNanos);
   }
 
   /** Treats a node that has failed to answer a request as down until its next heartbeat. */
@@ -93,7 +106,8 @@ public final class NodeLiveness {
 
   /** Returns the time since the node's last heartbeat, or else since this leader has known it. */
   public synchronized Duration getHeartbeatAge(int nodeId) {
-    return Duration.ofNanos(nanoClock.getAsLong() - getEntry(nodeId).heartbeatNanos);
+    long heartbeatNanos = getEntry(nodeId).heartbeatNanos;
+    return Duration.ofNanos(subtractStalls(nanoClock.getAsLong()) - heartbeatNanos);
   }
 
   /** Returns how many jobs have timed out on the node since one last completed on it. */
@@ -160,6 +174,11 @@ public final class NodeLiveness {
     return getHeartbeatAge(nodeId).compareTo(getHeartbeatTimeout()) > 0;
   }
 
+  private long subtractStalls(long nowNanos) {
+    long gapNanos = nowNanos - lastReceiveNanos.orElse(nowNanos);
+    return nowNanos - stalledNanos - Math.max(0, gapNanos - MAX_RECEIVE_GAP.toNanos());
+  }
+
   private Duration getHeartbeatTimeout() {
     return HeartbeatSender.getRetryInterval(nodesSupplier.get().size())
         .multipliedBy(2)
@@ -168,6 +187,7 @@ public final class NodeLiveness {
 
   @CanIgnoreReturnValue
   private NodeEntry getEntry(int nodeId) {
-    return entriesByNode.computeIfAbsent(nodeId, _ -> new NodeEntry(nodeId, nanoClock.getAsLong()));
+    return entriesByNode.computeIfAbsent(
+        nodeId, _ -> new NodeEntry(nodeId, subtractStalls(nanoClock.getAsLong())));
   }
 }

@@ -177,7 +177,10 @@ public final class JobCoordinator {
   }
 
   private StartJobRequest.Builder createRequest(JobAttempt attempt, Set<Integer> workerNodes) {
-    int nodeIdCount = shardMaps.get().getNextNodeId();
+    ShardMap shardMap = shardMaps.get();
+    int nodeIdCount = shardMap.getNextNodeId();
+    List<String> hosts =
+        workerNodes.stream().sorted().map(node -> shardMap.getAddress(node).host()).toList();
     var request =
         StartJobRequest.newBuilder()
             .setJobId(attempt.getJobId())
@@ -185,6 +188,7 @@ public final class JobCoordinator {
             .setAttempt(attempt.number())
             .setShardCount(attempt.shardCount())
             .setCoordinatorNode(nodeId)
+            .setNeighborDistance(NeighborMonitor.chooseDistance(hosts))
             .setNodeCount(nodeIdCount);
     attempt.lockedTableId().ifPresent(request::setLockedTableId);
     IntStream.range(0, nodeIdCount)
@@ -292,8 +296,9 @@ public final class JobCoordinator {
   private JobMonitor createMonitor(
       JobType<?, ?> type, StartJobRequest request, JobAttempt attempt) {
     NodeLiveness liveness = attempt.leadership().getLiveness();
+    var delays = new ClusterDelays(scheduler::getNanoTime);
     return new JobMonitor(
-        job -> new WorkerMonitor.Context(scheduler, transport, liveness, nodeId, job),
+        job -> new WorkerMonitor.Context(scheduler, transport, liveness, delays, nodeId, job),
         attempt,
         request,
         type.kind() == JobType.Kind.ANY_REPLICA && !attempt.availability().requireAllNodes());

@@ -1,11 +1,12 @@
 package dev.fdrepair.server.job;
 
+import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
-import dev.fdrepair.server.job.proto.JobId;
+import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.UnreachableHost;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
- * Probes the machines of the previous and the next worker, and reports one that does not answer. A
+ * Probes the machines of an earlier and a later worker, and reports one that does not answer. A
  * kernel answers during any pause of its JVM, so this timeout can be far shorter than the
  * coordinator's, and the cost per node does not grow with the cluster. Thread-safe.
  */
@@ -24,8 +25,8 @@ final class NeighborMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_UNANSWERED_PROBES = 6;
   private static final Duration PROBE_TIMEOUT = PROBE_INTERVAL.multipliedBy(MAX_UNANSWERED_PROBES);
-  private static final Method<JobId, StartJobRequest> PING =
-      JobMethods.DESCRIBE.withTrafficClass(TrafficClass.INTERACTIVE);
+  private static final Method<Empty, Empty> PING =
+      ConnectionKeepAlive.PING.withTrafficClass(TrafficClass.INTERACTIVE);
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -47,6 +48,20 @@ final class NeighborMonitor {
     neighbors = findNeighbors(Set.of());
   }
 
+  /**
+   * Returns a distance between neighbors at which they are on different machines, because a lost
+   * machine reports none of its nodes. {@code hosts} has the host of each worker.
+   */
+  static int chooseDistance(List<String> hosts) {
+    int maxRunLength = 1;
+    int runLength = 1;
+    for (int index = 1; index < hosts.size(); index++) {
+      runLength = hosts.get(index).equals(hosts.get(index - 1)) ? runLength + 1 : 1;
+      maxRunLength = Math.max(maxRunLength, runLength);
+    }
+    return maxRunLength;
+  }
+
   /** Probes the next nodes in place of lost ones. */
   void excludeNodes(Set<Integer> lostNodes) {
     neighbors = findNeighbors(lostNodes);
@@ -59,7 +74,10 @@ final class NeighborMonitor {
             .toList();
     int workerIndex = nodes.indexOf(localNode);
     var report = UnreachableHost.newBuilder().setJobId(job.getJobId()).setReporterNode(localNode);
-    return IntStream.of(workerIndex - 1, workerIndex + 1)
+    // With fewer than three machines, no node can have neighbors on two others.
+    int distance =
+        3 * job.getNeighborDistance() > nodes.size() ? 1 : Math.max(1, job.getNeighborDistance());
+    return IntStream.of(workerIndex - distance, workerIndex + distance)
         .map(index -> Math.floorMod(index, nodes.size()))
         .filter(index -> index != workerIndex)
         .distinct()
@@ -94,11 +112,12 @@ final class NeighborMonitor {
     if (unansweredCount >= MAX_UNANSWERED_PROBES) {
       transport.send(coordinatorNode, JobMethods.REPORT_UNREACHABLE, report);
     }
-    resetCountOnSuccess(neighbor, transport.probeHost(report.getNode(), PROBE_TIMEOUT));
+    // A call costs both ends less than a new connection, and can use a relay.
+    resetCountOnSuccess(
+        neighbor,
+        transport.call(report.getNode(), PING, Empty.getDefaultInstance(), PROBE_TIMEOUT));
     if (unansweredCount > 0) {
-      // Unlike a TCP probe, a call can use an open connection or a relay.
-      JobId job = JobId.newBuilder().setId(report.getJobId()).build();
-      resetCountOnSuccess(neighbor, transport.call(report.getNode(), PING, job, PROBE_TIMEOUT));
+      resetCountOnSuccess(neighbor, transport.probeHost(report.getNode(), PROBE_TIMEOUT));
     }
   }
 

@@ -39,8 +39,8 @@ final class Worker {
   /** A frequent schedule's short passes would fill the log. */
   private static final double MIN_LOGGED_SECONDS = 5;
 
-  /** Longer than an election, so that a new coordinator finds the workers still running. */
-  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
+  /** A worker waits for a busy or a new coordinator as long as that would wait for it. */
+  private static final Duration LEASE_CHECK_INTERVAL = ClusterDelays.MAX_TIMEOUT;
 
   private final StartJobRequest request;
   private final Scheduler scheduler;

@@ -10,6 +10,7 @@ import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.RetryTimeouts;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.NodeLiveness;
@@ -27,16 +28,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's connection to one worker. It starts the worker and keeps a long poll open until
  * {@link #getOutput} completes. One call is outstanding at a time, and its callback owns the state.
  */
 final class WorkerMonitor {
-  /** The time that a worker has to respond, in addition to a poll's hold time. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerMonitor.class);
 
   /** The last call before the liveness timeout is shortened, but to no less than this. */
   private static final Duration MIN_RESPONSE_TIMEOUT = Duration.ofMillis(1_500);
@@ -46,9 +50,10 @@ final class WorkerMonitor {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
-  /** Grows for a node that keeps exceeding it, so that a job completes despite its pauses. */
-  private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(8);
+  /** Allows for two lost packets, and ends before the call that follows it. */
+  private static final Duration HOST_PROBE_TIMEOUT = Duration.ofMillis(2_500);
 
+  /** The timeout grows for a node that keeps exceeding it, so that a job completes nevertheless. */
   private static final int MAX_TIMEOUT_MULTIPLIER = 4;
 
   private static final Duration MAX_REPORT_AGE = NeighborMonitor.PROBE_INTERVAL.multipliedBy(2);
@@ -60,10 +65,14 @@ final class WorkerMonitor {
   private final Consumer<Progress> progressListener;
   private final CompletableFuture<WorkerOutput> output = new CompletableFuture<>();
   private final Map<Integer, Long> reportNanosByNeighbor = new ConcurrentHashMap<>();
+  private final AtomicBoolean isProbingHost = new AtomicBoolean();
 
   private @Nullable StartJobRequest unacknowledgedRequest;
   private long lastResponseNanos;
+  private long responseDueNanos;
   private int consecutiveFailureCount;
+  private boolean wasRefused;
+  private volatile boolean isHostSilent;
   private volatile boolean isNodeLost;
 
   /** What a job's monitors share. */
@@ -71,6 +80,7 @@ final class WorkerMonitor {
       Scheduler scheduler,
       Transport transport,
       NodeLiveness liveness,
+      ClusterDelays delays,
       int coordinatorNode,
       JobMonitor job) {}
 
@@ -81,6 +91,7 @@ final class WorkerMonitor {
     this.jobId = JobId.newBuilder().setId(attempt.getJobId()).build();
     this.progressListener = attempt.progressListener();
     this.holdTime = isFirst ? Controller.LONG_POLL_TIMEOUT : MAX_HOLD_TIME;
+    Futures.onCompletion(output, (_, _) -> context.delays().setSilent(nodeId, false));
   }
 
   /** Like {@link #startPolling}, but first repeats {@code request} until it is acknowledged. */
@@ -92,6 +103,7 @@ final class WorkerMonitor {
   /** Returns the future of the first call, to which the worker responds at once. */
   CompletableFuture<?> startPolling() {
     lastResponseNanos = context.scheduler().getNanoTime();
+    responseDueNanos = lastResponseNanos;
     return pollWorker(Duration.ZERO);
   }
 
@@ -126,14 +138,19 @@ final class WorkerMonitor {
 
   /**
    * Fails the worker if both of its neighbors report it; a single report may mean a broken link. A
-   * node that has returned from an earlier timeout gets the whole {@link #LIVENESS_TIMEOUT}.
+   * node that has returned from an earlier timeout gets the whole timeout. In a busy cluster the
+   * reporters may be late themselves, so this node's probe must fail too.
    */
   void recordUnreachable(int reporterNode) {
     long nowNanos = context.scheduler().getNanoTime();
     reportNanosByNeighbor.put(reporterNode, nowNanos);
     reportNanosByNeighbor.values().removeIf(nanos -> nowNanos - nanos > MAX_REPORT_AGE.toNanos());
     if (reportNanosByNeighbor.size() > 1 && context.liveness().getTimeoutCount(nodeId) == 0) {
-      failWorker(1, "its machine does not answer");
+      if (isHostSilent || !context.delays().isClusterBusy()) {
+        failWorker(1, "its machine does not answer");
+      } else {
+        probeHost();
+      }
     }
   }
 
@@ -153,7 +170,7 @@ final class WorkerMonitor {
     stopPolling();
     return context
         .transport()
-        .call(nodeId, JobMethods.STOP, jobId, LIVENESS_TIMEOUT)
+        .call(nodeId, JobMethods.STOP, jobId, context.delays().getTimeout())
         .handle((status, _) -> {
           cancelWorker();
           return Optional.ofNullable(status)
@@ -169,7 +186,11 @@ final class WorkerMonitor {
     CompletableFuture<WorkerTraffic> response =
         context
             .transport()
-            .call(nodeId, JobMethods.FINISH, createFinishRequest(slowdownFactor), RESPONSE_TIMEOUT)
+            .call(
+                nodeId,
+                JobMethods.FINISH,
+                createFinishRequest(slowdownFactor),
+                RetryTimeouts.FIRST_TIMEOUT)
             .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
     WorkerOutput result = output.resultNow();
     return result.hasTraffic() ? CompletableFuture.completedFuture(result.getTraffic()) : response;
@@ -180,6 +201,7 @@ final class WorkerMonitor {
     if (output.isDone()) {
       return output;
     }
+    long startNanos = context.scheduler().getNanoTime();
     CompletableFuture<WorkerStatus> response =
         unacknowledgedRequest == null
             ? callWorker(JobMethods.POLL, createPoll(pollHoldTime), pollHoldTime)
@@ -190,7 +212,7 @@ final class WorkerMonitor {
           if (failure == null) {
             handleStatus(status);
           } else {
-            handleCallFailure(failure);
+            handleCallFailure(failure, context.scheduler().getNanoTime() - startNanos);
           }
         });
     return response;
@@ -223,8 +245,7 @@ final class WorkerMonitor {
           if (output.isDone()) {
             throw new FdRepairException(ErrorCode.ABORTED, "the job has been cancelled");
           }
-          lastResponseNanos = context.scheduler().getNanoTime();
-          consecutiveFailureCount = 0;
+          recordResponse();
           unacknowledgedRequest = request.toBuilder().setIncarnation(incarnation.getId()).build();
           return sendStartRequest(unacknowledgedRequest);
         });
@@ -232,9 +253,15 @@ final class WorkerMonitor {
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWorker(
       Method<Q, R> method, Q message, Duration callHoldTime) {
+    long overdueNanos = context.scheduler().getNanoTime() - responseDueNanos;
     long responseNanos =
         Math.clamp(
-            getNanosUntilTimeout(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
+            getNanosUntilTimeout(),
+            MIN_RESPONSE_TIMEOUT.toNanos(),
+            RetryTimeouts.computeTimeout(overdueNanos).toNanos());
+    if (consecutiveFailureCount == 0) {
+      responseDueNanos = context.scheduler().getNanoTime() + callHoldTime.toNanos();
+    }
     return context.transport().call(nodeId, method, message, callHoldTime.plusNanos(responseNanos));
   }
 
@@ -242,15 +269,53 @@ final class WorkerMonitor {
     return Math.min(context.liveness().getTimeoutCount(nodeId) + 1, MAX_TIMEOUT_MULTIPLIER);
   }
 
+  /** While its machine answers, a node's heartbeats and the delays of others extend its time. */
   private long getNanosUntilTimeout() {
     long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
-    return LIVENESS_TIMEOUT.toNanos() * getTimeoutMultiplier() - silentNanos;
+    long timeoutNanos = ClusterDelays.MIN_TIMEOUT.toNanos() * getTimeoutMultiplier();
+    if (isHostSilent) {
+      return timeoutNanos - silentNanos;
+    }
+    return Math.min(
+        Math.max(timeoutNanos, context.delays().getTimeout().toNanos())
+            - Math.min(silentNanos, context.liveness().getHeartbeatAge(nodeId).toNanos()),
+        ClusterDelays.MAX_TIMEOUT.toNanos() - silentNanos);
+  }
+
+  private void recordResponse() {
+    lastResponseNanos = context.scheduler().getNanoTime();
+    Duration delay = Duration.ofNanos(lastResponseNanos - responseDueNanos);
+    if (context.delays().recordDelay(delay)) {
+      LOGGER.info(
+          "Node {} has answered a job's poll {} ms late, and {} nodes are silent",
+          nodeId,
+          delay.toMillis(),
+          context.delays().getSilentNodeCount());
+    }
+    context.delays().setSilent(nodeId, false);
+    responseDueNanos = lastResponseNanos;
+    consecutiveFailureCount = 0;
+    wasRefused = false;
+    isHostSilent = false;
+  }
+
+  private void probeHost() {
+    if (isProbingHost.compareAndSet(false, true)) {
+      Futures.onCompletion(
+          context.transport().probeHost(nodeId, HOST_PROBE_TIMEOUT),
+          (_, failure) -> {
+            isHostSilent = failure != null;
+            if (isHostSilent) {
+              context.delays().setSilent(nodeId, false);
+            }
+            isProbingHost.set(false);
+          });
+    }
   }
 
   private void handleStatus(WorkerStatus status) {
     unacknowledgedRequest = null;
-    consecutiveFailureCount = 0;
-    lastResponseNanos = context.scheduler().getNanoTime();
+    recordResponse();
     if (status.hasOutput()) {
       output.complete(status.getOutput());
     } else if (status.hasFailure()) {
@@ -278,18 +343,37 @@ final class WorkerMonitor {
   }
 
   /**
-   * Refused connections show at once that the process is gone. Silence may be a pause, and a single
-   * failure may be a pause of this node.
+   * Refused connections show at once that the process is gone, whereas a handshake that a busy node
+   * has not completed fails late. Silence may be a pause, and a single failure may be a pause of
+   * this node.
    */
-  private void handleCallFailure(FdRepairException failure) {
-    boolean hasTimedOut = getNanosUntilTimeout() <= 0;
-    boolean appearsLost = hasTimedOut || failure.getCode() == ErrorCode.UNAVAILABLE;
-    consecutiveFailureCount++;
-    if (!appearsLost || consecutiveFailureCount == 1) {
-      context.scheduler().schedule(RETRY_DELAY, () -> pollWorker(Duration.ZERO));
-    } else {
-      failWorker(hasTimedOut ? getTimeoutMultiplier() : 0, failure.getMessage());
+  private void handleCallFailure(FdRepairException failure, long callNanos) {
+    if (output.isDone()) {
+      return;
     }
+    boolean isRefused =
+        failure.getCode() == ErrorCode.UNAVAILABLE && callNanos < MIN_RESPONSE_TIMEOUT.toNanos();
+    if (!isRefused) {
+      context.delays().setSilent(nodeId, !isHostSilent);
+      probeHost();
+    }
+    consecutiveFailureCount++;
+    if (consecutiveFailureCount > 1 && getNanosUntilTimeout() <= 0) {
+      failWorker(getTimeoutMultiplier(), failure.getMessage() + describeSilence());
+    } else if (isRefused && wasRefused) {
+      failWorker(0, failure.getMessage());
+    } else {
+      wasRefused = isRefused;
+      context.scheduler().schedule(RETRY_DELAY, () -> pollWorker(Duration.ZERO));
+    }
+  }
+
+  private String describeSilence() {
+    return " (its last response is %d ms old, its last heartbeat %d ms, and its machine %s)"
+        .formatted(
+            TimeUnit.NANOSECONDS.toMillis(context.scheduler().getNanoTime() - lastResponseNanos),
+            context.liveness().getHeartbeatAge(nodeId).toMillis(),
+            isHostSilent ? "is silent" : "answers");
   }
 
   private void failWorker(int timeoutCount, String cause) {

@@ -33,6 +33,22 @@ class NodeLivenessTest {
         .containsExactly(NodeStatus.State.UP, NodeStatus.State.DOWN);
   }
 
+  @Test
+  void timeWithoutAnyHeartbeatIsNoNodesSilence() {
+    recordHeartbeat(0);
+    recordHeartbeat(1);
+
+    nanoClock.addAndGet(Duration.ofSeconds(20).toNanos());
+    recordHeartbeat(0);
+    assertThat(liveness.getStatuses().get(1).getState()).isEqualTo(NodeStatus.State.UP);
+
+    for (int second = 0; second < 2; second++) {
+      nanoClock.addAndGet(Duration.ofSeconds(1).toNanos());
+      recordHeartbeat(0);
+    }
+    assertThat(liveness.getStatuses().get(1).getState()).isEqualTo(NodeStatus.State.DOWN);
+  }
+
   private void recordHeartbeat(int nodeId) {
     liveness.recordHeartbeat(
         NodeStatus.newBuilder().setId(nodeId).setState(NodeStatus.State.UP).build());

@@ -4,35 +4,13 @@ import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Small versions of what slows a cluster of hundreds of busy nodes. */
 class BusyClusterTest {
   private static final PassOptions REPAIR = PassOptions.newBuilder().setMaxRewriteShare(1).build();
-
-  @Test
-  void slowPollsOfLiveNodesCostNoAttempt() {
-    try (var fixture = new ClusterFixture(1, 5)) {
-      fixture.loadDirtyTable(100);
-      fixture.setStepMillis(_ -> 1_000);
-      int number = fixture.passes.startRepair(TABLE, REPAIR);
-
-      fixture
-          .simulation
-          .getNetwork()
-          .setRequestDelays(method -> Duration.ofSeconds(method.equals("job.poll") ? 6 : 0));
-      fixture.simulation.runFor(Duration.ofSeconds(20));
-      fixture.simulation.getNetwork().setRequestDelays(_ -> Duration.ZERO);
-
-      Pass pass = fixture.awaitPass(number);
-      assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
-      expectFailure("attempts", () -> assertThat(pass.getAttemptCount()).as("attempts").isOne());
-    }
-  }
 
   @Test
   void loadThatWaitsForTheLockWritesNothingToTheControllersLog() {

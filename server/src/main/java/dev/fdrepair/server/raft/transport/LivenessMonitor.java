@@ -15,12 +15,17 @@ import io.microraft.report.RaftTerm;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a stalled replica from a dead one. A slow fsync blocks the executor that sends and answers
  * heartbeats, so a silent peer is asked again through a call that its network thread answers.
  */
 public final class LivenessMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LivenessMonitor.class);
+
   /** A replica that has been blocked for longer counts as failed, for example by its disk. */
   private static final Duration MAX_STALL = Duration.ofSeconds(8);
 
@@ -39,6 +44,7 @@ public final class LivenessMonitor {
   private final RaftNodeImpl node;
   private final RaftClock clock;
   private long lastAppendRaftMillis;
+  private @Nullable RaftEndpoint lastLeader;
   private volatile long leaderlessTickCount;
 
   public LivenessMonitor(GroupContext context, RaftNodeImpl node, RaftClock clock) {
@@ -71,6 +77,7 @@ public final class LivenessMonitor {
   }
 
   public void checkSilentPeers() {
+    logLostLeader();
     leaderlessTickCount = node.getLeaderEndpoint() == null ? leaderlessTickCount + 1 : 0;
     long oldestRaftMillis = clock.millis() - SILENCE_RAFT_MILLIS;
     LeaderState leaderState = node.state().leaderState();
@@ -107,8 +114,26 @@ public final class LivenessMonitor {
       }
     }
     if (responsiveCount < state.logReplicationQuorumSize() || !canCommitPromotion) {
+      LOGGER.info(
+          "{} steps down in term {}, because only {} voters have answered within {} ms",
+          context.group(),
+          state.term(),
+          responsiveCount,
+          RaftTiming.FAILURE_TIMEOUT.toMillis());
       node.toFollower(state.term());
     }
+  }
+
+  private void logLostLeader() {
+    RaftEndpoint leader = node.getLeaderEndpoint();
+    if (leader == null && lastLeader != null && !lastLeader.equals(node.getLocalEndpoint())) {
+      LOGGER.info(
+          "{} has lost its leader on node {}, whose last append is {} ms old",
+          context.group(),
+          Endpoint.getReplica(lastLeader).node(),
+          RaftTiming.fromRaftMillis(clock.millis() - lastAppendRaftMillis).toMillis());
+    }
+    lastLeader = leader;
   }
 
   private void checkPeer(RaftEndpoint peer, Runnable confirmationListener) {
