@@ -24,7 +24,7 @@ class BusyNodeTest {
   @BeforeEach
   void startPass() {
     fixture.loadDirtyTable(100);
-    fixture.setStepMillis(_ -> 1_000);
+    fixture.setStepMillis(_ -> 30_000);
     passNumber =
         fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
     fixture.simulation.runFor(Duration.ofSeconds(1));
