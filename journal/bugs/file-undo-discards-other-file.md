@@ -9,10 +9,14 @@
 **Fix.** The [event chains](../design/event-chains.md) keep each file's last writes, and the record has them. The undo replays the load with and without the file, and reverts the difference.
 A key with too many events for that is skipped and counted. For a load of an earlier release that had duplicates, `--file` is refused.
 
-A test of this fix found the same loss under `--on-duplicate first`, which discards the later file's row. The model had discarded it too, and so agreed. Applying that row in the undo would
-write cells and delete rows that the load never touched, and the record lacks their old values. Such a key is therefore skipped and counted too, until all files are undone
-(`LoadUndoTest.undoOfOneFileSkipsTheKeysWhoseOtherRowsWereDiscarded`).
+A test of this fix found the same loss under `--on-duplicate first`, which discards the later file's row. The model had discarded it too, and so agreed. Skipping and counting such keys was safe, but no undo.
+A chain now begins with the key's candidates: each file's first row and first deletion among equally new rows. They never apply at the commit, but the record has them, with the stored cells and the tombstone that they would replace,
+even if the load changed nothing. The staging and the undo select from them with one `FirstRowFilter`. Three things followed that the first design had missed:
 
-**Cost.** A key that several files have is copied once more at the staging, and its events are in the record.
+- An undo can now add a deletion. Its tombstone goes below that of a client who has deleted the key since.
+- The cells that it gives to a discarded row have no write position, so the undo of an earlier load takes them from the record.
+- A file's second row could apply if its first had lost, and the pruning of over 4,096 rows depended on their order of arrival. Only candidates are kept now, in any order.
 
-**Test.** `LoadUndoTest.undoOfOneFileLeavesTheResultOfTheOther`, `LoadEventsTest.undoOfOneFileSkipsAKeyWhoseEventsWereTooManyToRecord` and `FeedModelTest`.
+**Cost.** A key that several files have is copied once more at the staging, and its events are in the record. Under `first`, so are its candidates.
+
+**Test.** `LoadUndoTest.undoOfOneFileLeavesTheResultOfTheOther` and `undoOfOneFileAppliesTheRowsThatItHadDiscarded`, `LoadEventsTest.undoOfOneFileSkipsAKeyWhoseEventsWereTooManyToRecord` and `FeedModelTest`.

@@ -18,6 +18,7 @@ public final class RowActions {
   private final BitSet replacingRows;
   private final BitSet earlierEventRows;
   private final BitSet mergedFileRows;
+  private final BitSet candidateRows;
   private final Map<Integer, BitSet> keptRowsByColumn = new TreeMap<>();
   private final FileRuns files;
   private final Map<Integer, FileRuns> filesByColumn = new TreeMap<>();
@@ -27,6 +28,7 @@ public final class RowActions {
     replacingRows = Messages.decodeBitmap(message.getReplacingRows());
     earlierEventRows = Messages.decodeBitmap(message.getEarlierEventRows());
     mergedFileRows = Messages.decodeBitmap(message.getMergedFileRows());
+    candidateRows = Messages.decodeBitmap(message.getCandidateRows());
     message
         .getKeptRowsByColumnMap()
         .forEach((column, rows) -> keptRowsByColumn.put(column, Messages.decodeBitmap(rows)));
@@ -66,6 +68,14 @@ public final class RowActions {
   /** Whether the events of the live {@code row} lack some that the undo of one file would need. */
   public boolean hasMergedFiles(int row) {
     return mergedFileRows.get(row);
+  }
+
+  /**
+   * Whether {@code row} begins a chain only for the record of changes, and does not apply. Such
+   * rows are those of the input that would apply under FIRST without some of the files.
+   */
+  public boolean isCandidate(int row) {
+    return candidateRows.get(row);
   }
 
   /** Whether the table's row of some key can have cells of several files or several rows. */
@@ -125,6 +135,9 @@ public final class RowActions {
       if (mergedFileRows.get(row)) {
         selected.setMergedFiles(index);
       }
+      if (candidateRows.get(row)) {
+        selected.setCandidate(index);
+      }
       for (int column : keptRowsByColumn.keySet()) {
         if (getKeptRows(column).get(row)) {
           selected.setKept(index, column);
@@ -145,6 +158,7 @@ public final class RowActions {
             .setReplacingRows(Messages.encodeBitmap(replacingRows))
             .setEarlierEventRows(Messages.encodeBitmap(earlierEventRows))
             .setMergedFileRows(Messages.encodeBitmap(mergedFileRows))
+            .setCandidateRows(Messages.encodeBitmap(candidateRows))
             .setFiles(files.toMessage());
     keptRowsByColumn.forEach(
         (column, rows) -> message.putKeptRowsByColumn(column, Messages.encodeBitmap(rows)));
@@ -171,6 +185,10 @@ public final class RowActions {
 
     public void setMergedFiles(int row) {
       actions.mergedFileRows.set(row);
+    }
+
+    public void setCandidate(int row) {
+      actions.candidateRows.set(row);
     }
 
     public void setKept(int row, int column) {

@@ -11,15 +11,18 @@ import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.FirstRowFilter;
 import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reduces the input rows of one key to the events that can affect the table, whatever the key's
@@ -44,15 +47,23 @@ final class EventChainBuilder {
   /** Whether a file's row has lost to those of other files, without which it would apply. */
   private boolean hasDiscardedFile;
 
+  /** Under FIRST, whether {@code rows} still has every row that can apply without some files. */
+  private boolean hasAllCandidates = true;
+
   /** Whether an event stays although an event of another file replaces it. */
   private boolean separatesFiles;
 
   /**
    * The events of one key, in order.
    *
+   * @param candidates see {@link RowActions#isCandidate}
    * @param hasMergedFiles see {@link RowActions#hasMergedFiles}
    */
-  record EventChain(List<RowEvent> events, long lastSourceTag, boolean hasMergedFiles) {}
+  record EventChain(
+      List<RowEvent> candidates,
+      List<RowEvent> events,
+      long lastSourceTag,
+      boolean hasMergedFiles) {}
 
   /**
    * A row, and those of its cells that can affect the table.
@@ -73,14 +84,23 @@ final class EventChainBuilder {
   void addRow(InputRow row) {
     rows.add(row);
     if (rows.size() >= maxRowCount) {
-      rows = new ArrayList<>(Lists.transform(selectSteps(), Step::row));
+      sortRows();
+      if (!keepsFirst() || rows.size() > MAX_EVENT_COUNT) {
+        rows = new ArrayList<>(Lists.transform(selectSteps(selectRows()), Step::row));
+        hasAllCandidates = false;
+      }
       maxRowCount = Math.max(MIN_BUFFERED_ROW_COUNT, 2 * rows.size());
     }
   }
 
   /** Returns nothing if the events have the effect of {@code winner} alone. */
   Optional<EventChain> buildChain(InputRow winner) {
-    List<Step> steps = selectSteps();
+    sortRows();
+    List<InputRow> selectedRows = selectRows();
+    List<RowEvent> candidates = hasDiscardedFile ? readCandidates() : List.of();
+    // The undo of a file uses only the candidates, or else skips the key.
+    separatesFiles &= !hasDiscardedFile;
+    List<Step> steps = selectSteps(selectedRows);
     if (steps.size() == 1 && steps.getFirst().row().equals(winner) && !hasMergedFiles()) {
       return Optional.empty();
     }
@@ -91,9 +111,10 @@ final class EventChainBuilder {
     }
     return Optional.of(
         new EventChain(
+            candidates,
             events.orElseThrow(() -> createSizeError(key, options)),
             steps.getLast().row().getSourceTag(),
-            hasMergedFiles()));
+            candidates.isEmpty() && hasMergedFiles()));
   }
 
   static FdRepairException createSizeError(List<Value> key, LoadOptions options) {
@@ -109,25 +130,83 @@ final class EventChainBuilder {
     return hasDiscardedFile || (hasSeveralFiles && !separatesFiles);
   }
 
-  private List<Step> selectSteps() {
+  private boolean keepsFirst() {
+    return options.duplicatePolicy() == DuplicatePolicy.FIRST;
+  }
+
+  /**
+   * Under FIRST, it also drops the rows that matter neither with nor without other files. Of a
+   * file's equally new rows, only the first one can apply, and its first deletion can discard
+   * others.
+   */
+  private void sortRows() {
     Comparator<InputRow> sequenceOrder = this::compareSequences;
     rows.sort(sequenceOrder.thenComparingLong(InputRow::getSourceTag));
-    if (options.duplicatePolicy() == DuplicatePolicy.FIRST
-        || options.duplicatePolicy() == DuplicatePolicy.DISJOINT) {
-      rows = selectDisjointRows();
+    if (!keepsFirst()) {
+      return;
     }
-    for (InputRow row : rows) {
+    List<InputRow> candidates = new ArrayList<>();
+    for (List<InputRow> tiedRows : groupTiedRows()) {
+      Set<Integer> files = new HashSet<>();
+      Set<Integer> deletingFiles = new HashSet<>();
+      for (InputRow row : tiedRows) {
+        boolean isFirstDeletion = row.isDeleting() && deletingFiles.add(row.getFile());
+        if (files.add(row.getFile()) || isFirstDeletion) {
+          candidates.add(row);
+        }
+      }
+    }
+    rows = candidates;
+  }
+
+  private List<List<InputRow>> groupTiedRows() {
+    List<List<InputRow>> groups = new ArrayList<>();
+    for (int start = 0, end = 1; end <= rows.size(); end++) {
+      if (end == rows.size() || compareSequences(rows.get(start), rows.get(end)) != 0) {
+        groups.add(rows.subList(start, end));
+        start = end;
+      }
+    }
+    return groups;
+  }
+
+  /** Returns the rows that apply. */
+  private List<InputRow> selectRows() {
+    if (options.duplicatePolicy() == DuplicatePolicy.DISJOINT) {
+      checkRowsAreDisjoint();
+    }
+    return keepsFirst() ? selectFirstRows() : rows;
+  }
+
+  /** Returns none if they are too many or too large. */
+  private List<RowEvent> readCandidates() {
+    if (!separatesFiles || !hasAllCandidates || rows.size() > MAX_EVENT_COUNT) {
+      return List.of();
+    }
+    return tryReadEvents(
+            Lists.transform(
+                rows,
+                row ->
+                    row.isDeleting()
+                        ? createDeletion(row)
+                        : new Step(
+                            row, row.copyWrittenColumns(loadColumns), /* isDeletedLater= */ false)))
+        .orElse(List.of());
+  }
+
+  private List<Step> selectSteps(List<InputRow> selectedRows) {
+    for (InputRow row : selectedRows) {
       firstFile = firstFile < 0 ? row.getFile() : firstFile;
       hasSeveralFiles |= row.getFile() != firstFile;
     }
     if (separatesFiles && hasSeveralFiles) {
-      List<Step> steps = selectStepsByFile();
+      List<Step> steps = selectStepsByFile(selectedRows);
       if (steps.size() <= MAX_EVENT_COUNT) {
         return steps;
       }
       separatesFiles = false;
     }
-    return selectLastSteps();
+    return selectLastSteps(selectedRows);
   }
 
   private int compareSequences(InputRow first, InputRow second) {
@@ -139,58 +218,45 @@ final class EventChainBuilder {
         key, first.getValue(column), second.getValue(column));
   }
 
-  /**
-   * Rows of different files that write no common column are parts of one row. Any other duplicate
-   * is an error, or under FIRST it loses to the earlier rows that are equally new.
-   */
-  private List<InputRow> selectDisjointRows() {
-    boolean keepsFirst = options.duplicatePolicy() == DuplicatePolicy.FIRST;
+  private List<InputRow> selectFirstRows() {
     List<InputRow> selected = new ArrayList<>();
-    int firstTiedIndex = 0;
-    boolean followsDeletion = false;
-    for (InputRow row : rows) {
-      if (keepsFirst && !selected.isEmpty() && compareSequences(selected.getLast(), row) != 0) {
-        firstTiedIndex = selected.size();
-        followsDeletion = false;
+    for (List<InputRow> tiedRows : groupTiedRows()) {
+      var filter = new FirstRowFilter(addRequiredColumns(new BitSet()));
+      Set<Integer> selectedFiles = new HashSet<>();
+      for (InputRow row : tiedRows) {
+        if (filter.acceptRow(
+            row.getFile(), row.isDeleting(), row.copyWrittenColumns(loadColumns))) {
+          selected.add(row);
+          selectedFiles.add(row.getFile());
+        }
+        hasDiscardedFile |= !selectedFiles.contains(row.getFile());
       }
-      Optional<InputRow> conflict =
-          findConflict(selected.subList(firstTiedIndex, selected.size()), row);
-      if (conflict.isPresent() && !keepsFirst) {
-        throw new DuplicateKeyException(key, conflict.get().getSourceTag(), row.getSourceTag());
-      }
-      if (conflict.isEmpty() && !followsDeletion) {
-        selected.add(row);
-      } else {
-        hasDiscardedFile |=
-            selected.stream()
-                .skip(firstTiedIndex)
-                .noneMatch(kept -> kept.getFile() == row.getFile());
-      }
-      followsDeletion |= row.isDeleting();
     }
     return selected;
   }
 
-  private Optional<InputRow> findConflict(List<InputRow> earlierRows, InputRow row) {
-    BitSet columns = row.copyWrittenColumns(loadColumns);
-    columns.andNot(keyColumns);
-    if (options.duplicatePolicy() == DuplicatePolicy.FIRST) {
-      options.ifNewerColumn().ifPresent(columns::clear);
+  /** Rows of different files that write no common column are parts of one row. */
+  private void checkRowsAreDisjoint() {
+    for (int index = 1; index < rows.size(); index++) {
+      InputRow row = rows.get(index);
+      BitSet columns = row.copyWrittenColumns(loadColumns);
+      columns.andNot(keyColumns);
+      for (InputRow earlier : rows.subList(0, index)) {
+        if (earlier.isDeleting()
+            || row.isDeleting()
+            || earlier.getFile() == row.getFile()
+            || earlier.copyWrittenColumns(loadColumns).intersects(columns)) {
+          throw new DuplicateKeyException(key, earlier.getSourceTag(), row.getSourceTag());
+        }
+      }
     }
-    return earlierRows.stream()
-        .filter(earlier ->
-            earlier.isDeleting()
-                || row.isDeleting()
-                || earlier.getFile() == row.getFile()
-                || earlier.copyWrittenColumns(loadColumns).intersects(columns))
-        .findFirst();
   }
 
   /** Omits the cells that the same file writes again before the next deletion. */
-  private List<Step> selectStepsByFile() {
+  private List<Step> selectStepsByFile(List<InputRow> selectedRows) {
     List<Step> steps = new ArrayList<>();
     Map<Integer, BitSet> laterColumnsByFile = new HashMap<>();
-    for (InputRow row : rows.reversed()) {
+    for (InputRow row : selectedRows.reversed()) {
       if (row.isDeleting()) {
         laterColumnsByFile.clear();
         steps.add(createDeletion(row));
@@ -209,17 +275,17 @@ final class EventChainBuilder {
    * Keeps the last writes of the final row, and of the last deleted row, whose cells the tombstone
    * has.
    */
-  private List<Step> selectLastSteps() {
-    int end = rows.size();
+  private List<Step> selectLastSteps(List<InputRow> selectedRows) {
+    int end = selectedRows.size();
     if (options.isUpdateOnly() && options.ifNewerColumn().isEmpty()) {
-      int firstDeletion = Iterables.indexOf(rows, InputRow::isDeleting);
+      int firstDeletion = Iterables.indexOf(selectedRows, InputRow::isDeleting);
       end = firstDeletion < 0 ? end : firstDeletion + 1;
     }
     List<Step> steps = new ArrayList<>();
     var laterColumns = new BitSet();
     int deletionCount = 0;
     for (int index = end - 1; index >= 0 && deletionCount < 2; index--) {
-      InputRow row = rows.get(index);
+      InputRow row = selectedRows.get(index);
       if (!row.isDeleting()) {
         addUpsert(row, laterColumns, deletionCount > 0, steps);
       } else if (deletionCount == 0 || !laterColumns.isEmpty()) {

@@ -150,6 +150,12 @@ public final class LoadWriter implements AutoCloseable {
 
   /** A chain lies in one segment, so that a split keeps its rows adjacent. */
   private void addEventChain(EventChain chain) {
+    for (RowEvent candidate : chain.candidates()) {
+      earlierEventRows.set(sourceTags.size());
+      actions.setEarlierEvent(sourceTags.size());
+      actions.setCandidate(sourceTags.size());
+      addEvent(candidate, chain.lastSourceTag());
+    }
     for (int index = 0; index < chain.events().size(); index++) {
       if (index < chain.events().size() - 1) {
         earlierEventRows.set(sourceTags.size());
@@ -330,7 +336,8 @@ public final class LoadWriter implements AutoCloseable {
       boolean keepsEvents = Release.getActiveVersion().appliesEventsAtCommit();
       new RowCombiner(files, duplicates.getSegments(), options, keepsEvents)
           .combineRows((key, chain) -> {
-            if (sourceTags.size() + chain.events().size() > Segment.MAX_ROW_COUNT) {
+            if (sourceTags.size() + chain.candidates().size() + chain.events().size()
+                > Segment.MAX_ROW_COUNT) {
               writeSegment();
             }
             if (keepsEvents) {

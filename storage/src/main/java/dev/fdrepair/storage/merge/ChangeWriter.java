@@ -102,6 +102,11 @@ final class ChangeWriter {
   /** Notes that the next row's key has a new tombstone, in place of {@code replaced}. */
   void addDeletion(@Nullable Tombstone replaced) {
     row.addNumber(StoredRowChange.HAS_DELETION_FIELD_NUMBER, 1);
+    addStoredTombstone(replaced);
+  }
+
+  /** Adds the tombstone that the next row's key had before the load. */
+  void addStoredTombstone(@Nullable Tombstone replaced) {
     if (replaced != null) {
       row.addBytes(
           StoredRowChange.REPLACED_TOMBSTONE_FIELD_NUMBER, replaced.stored().toByteArray());
@@ -109,8 +114,9 @@ final class ChangeWriter {
   }
 
   /** Adds the next row's events, from which the undo of one of their files computes the row. */
-  void addEvents(Load load, List<RowEvent> events) {
-    StoredEvents.Builder stored = StoredEvents.newBuilder().setUpdateOnly(load.isUpdateOnly());
+  void addEvents(Load load, List<RowEvent> events, boolean keepsFirst) {
+    StoredEvents.Builder stored =
+        StoredEvents.newBuilder().setUpdateOnly(load.isUpdateOnly()).setKeepsFirst(keepsFirst);
     load.condition().ifPresent(condition -> stored.setIfNewerColumn(condition.column()));
     for (RowEvent event : events) {
       StoredEvents.Event.Builder message =

@@ -159,13 +159,13 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   private void restoreTombstone(CellEffect effect, TombstoneSlot slot) {
     Tombstone current = slot.findTombstone();
     long deletionTime = effect.spreadEditTime();
-    if (current != null && current.includesDeletion(deletionTime)) {
-      Value replaced = effect.newValue();
-      Tombstone restored =
-          current.revertDeletion(
-              deletionTime,
-              replaced == null ? null : Tombstone.parseBytes(Messages.encodeValue(replaced)),
-              stamp.time());
+    Value value = effect.newValue();
+    Tombstone target = value == null ? null : Tombstone.parseBytes(Messages.encodeValue(value));
+    if (deletionTime == 0 && target != null) {
+      Tombstone added = target.insertBefore(current, stamp.time());
+      slot.setTombstone(() -> added);
+    } else if (current != null && current.includesDeletion(deletionTime)) {
+      Tombstone restored = current.revertDeletion(deletionTime, target, stamp.time());
       slot.setTombstone(() -> restored);
     }
   }

@@ -17,6 +17,7 @@ import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -127,16 +128,31 @@ public record Load(
         new EventReplay(
             segment.base().getColumnCount(), condition, isUpdateOnly, time, storedCells, tombstone);
     for (int row = loadedActions.findFirstEvent(loaded.row()); row <= loaded.row(); row++) {
-      var event = new RowLocation(segment, row);
-      replay.applyEvent(
-          new RowEvent(
-              loadedActions.getFile(row),
-              loadedActions.getDeletingRows().get(row),
-              loadedActions.removeKeptColumns(row, columns).stream()
-                  .mapToObj(column -> new Cell(column, event.getValue(column)))
-                  .toList()));
+      if (!loadedActions.isCandidate(row)) {
+        replay.applyEvent(readEvent(loadedActions, new RowLocation(segment, row)));
+      }
     }
     return replay;
+  }
+
+  /** Returns the {@linkplain RowActions#isCandidate candidates} of the live row {@code loaded}. */
+  List<RowEvent> readCandidates(RowActions loadedActions, RowLocation loaded) {
+    List<RowEvent> candidates = new ArrayList<>();
+    for (int row = loadedActions.findFirstEvent(loaded.row());
+        loadedActions.isCandidate(row);
+        row++) {
+      candidates.add(readEvent(loadedActions, new RowLocation(loaded.segment(), row)));
+    }
+    return candidates;
+  }
+
+  private RowEvent readEvent(RowActions loadedActions, RowLocation event) {
+    return new RowEvent(
+        loadedActions.getFile(event.row()),
+        loadedActions.getDeletingRows().get(event.row()),
+        loadedActions.removeKeptColumns(event.row(), columns).stream()
+            .mapToObj(column -> new Cell(column, event.getValue(column)))
+            .toList());
   }
 
   /** Returns the columns that a row writes. The caller must not modify the set. */

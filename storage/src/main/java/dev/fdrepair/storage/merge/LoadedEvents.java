@@ -8,8 +8,11 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +50,15 @@ final class LoadedEvents {
 
   /** See {@link LoadedRow#applyTo}. */
   @Nullable MergedRow applyEvents(@Nullable ChangeWriter changes) {
+    boolean recordsCandidates = changes != null && tryRecordCandidates(changes);
     if (replay.getAppliedEvents().isEmpty()
         || (storedRow == null && !replay.hasRow() && !replay.hasDeletion())) {
+      if (changes != null && recordsCandidates) {
+        recordUnchangedKey(changes);
+      }
       return storedRow;
     }
-    if (changes != null) {
+    if (changes != null && !recordsCandidates) {
       recordEvents(changes);
     }
     if (replay.hasDeletion()) {
@@ -59,7 +66,9 @@ final class LoadedEvents {
       tombstone.setTombstone(() -> replacement);
     }
     if (replay.hasRow()) {
-      return storedRow == null ? insertRow(changes) : updateRow(storedRow, changes);
+      return storedRow == null
+          ? insertRow(changes)
+          : updateRow(storedRow, changes, recordsCandidates);
     }
     if (changes != null && storedRow != null) {
       lastEvent.recordDeletedRow(storedRow, changes);
@@ -69,6 +78,45 @@ final class LoadedEvents {
     return null;
   }
 
+  /** The record also needs the stored cells that only a discarded candidate writes or deletes. */
+  private boolean tryRecordCandidates(ChangeWriter changes) {
+    List<RowEvent> candidates = load.readCandidates(lastEvent.actions(), lastEvent.location());
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    changes.addEvents(load, candidates, /* keepsFirst= */ true);
+    if (replay.hasDeletion()) {
+      changes.addDeletion(tombstone.findTombstone());
+    } else {
+      changes.addStoredTombstone(tombstone.findTombstone());
+    }
+    if (storedRow != null && replay.hasRow()) {
+      var columns = new BitSet();
+      for (RowEvent candidate : candidates) {
+        columns.or(candidate.listColumns());
+        if (candidate.isDeletion()) {
+          columns.set(0, lastEvent.location().segment().base().getColumnCount());
+        }
+      }
+      columns.andNot(replay.getWrittenColumns());
+      for (int column : columns.stream().toArray()) {
+        Value value = storedRow.getValue(column);
+        if (value != null) {
+          changes.addCell(column, value, value, rowFile, rowFile);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void recordUnchangedKey(ChangeWriter changes) {
+    if (storedRow != null) {
+      changes.addReplacedWrites(storedRow.getHistory(), new BitSet());
+    }
+    lastEvent.recordRow(
+        storedRow == null ? StoredRowChange.Type.NONE : StoredRowChange.Type.UPDATE, changes);
+  }
+
   private void recordEvents(ChangeWriter changes) {
     if (replay.hasDeletion()) {
       changes.addDeletion(tombstone.findTombstone());
@@ -76,7 +124,7 @@ final class LoadedEvents {
     if (hasMergedFiles) {
       changes.addMergedFiles(/* isFromOneFile= */ !hasSeveralFiles);
     } else if (hasSeveralFiles) {
-      changes.addEvents(load, replay.getAppliedEvents());
+      changes.addEvents(load, replay.getAppliedEvents(), /* keepsFirst= */ false);
     }
   }
 
@@ -95,7 +143,8 @@ final class LoadedEvents {
     return row;
   }
 
-  private MergedRow updateRow(MergedRow row, @Nullable ChangeWriter changes) {
+  private MergedRow updateRow(
+      MergedRow row, @Nullable ChangeWriter changes, boolean recordsCandidates) {
     row.setFormatVersion(load.formatVersion());
     for (int column : replay.getWrittenColumns().stream().toArray()) {
       Value value = replay.getValue(column);
@@ -103,7 +152,7 @@ final class LoadedEvents {
         Value oldValue = row.getValue(column);
         // A file can have changed a cell that a later file has changed back.
         if (!Objects.equals(oldValue, value)
-            || (hasSeveralFiles && !hasMergedFiles && value != null)) {
+            || ((recordsCandidates || (hasSeveralFiles && !hasMergedFiles)) && value != null)) {
           changes.addCell(column, oldValue, value, replay.getFile(column), rowFile);
         }
       }

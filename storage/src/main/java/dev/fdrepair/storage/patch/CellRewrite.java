@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param confidence that of the whole decision, or NaN if it is unknown
  * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0. In the
- *     undo of a load, that of the deletion which the entry reverts, if any. For {@link
- *     RewriteReason#UNDO_SUPPORT}, the number of votes; {@code classId} is then the pass's
- *     operation, and {@code decisionId} the hash of the group and the value.
+ *     undo of a load, that of the deletion which the entry reverts, if any. A tombstone without one
+ *     is that of a deletion which the undo applies. For {@link RewriteReason#UNDO_SUPPORT}, the
+ *     number of votes; {@code classId} is then the pass's operation, and {@code decisionId} the
+ *     hash of the group and the value.
  * @param exception a mark to set, whose id is {@code decisionId}
  */
 public record CellRewrite(

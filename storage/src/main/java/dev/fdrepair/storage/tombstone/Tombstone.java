@@ -96,6 +96,22 @@ public record Tombstone(StoredTombstone stored) {
             .build());
   }
 
+  /**
+   * Returns what an undo at {@code undoTime} stores for the key, if it applies this deletion
+   * belatedly. {@code current} can be older or newer.
+   */
+  public Tombstone insertBefore(@Nullable Tombstone current, long undoTime) {
+    Tombstone result = this;
+    if (current != null && current.stored.getTime() > stored.getTime()) {
+      boolean isLastConditional =
+          stored.getIsConditional()
+              && !current.stored.getIsConditional()
+              && current.stored.getEarlier().getTime() < stored.getTime();
+      result = isLastConditional ? current.withEarlier(this) : current;
+    }
+    return new Tombstone(result.stored.toBuilder().setRestoreTime(undoTime).build());
+  }
+
   /** Whether this only hides the key's tombstones in older segments. */
   boolean isRemoved() {
     return stored.getTime() == 0 && stored.getRestoreTime() != 0;

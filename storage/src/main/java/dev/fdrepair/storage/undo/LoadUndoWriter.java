@@ -88,7 +88,7 @@ public final class LoadUndoWriter {
         writesUnloggedEntries ? this::undoChange : _ -> skippedRowCount++);
     for (List<Value> key :
         List.copyOf(Sets.union(spread.spreadByKey().keySet(), spread.supportByKey().keySet()))) {
-      undoChange(new KeyChange(key, StoredRowChange.Type.NONE, List.of(), false, null));
+      undoChange(new KeyChange(key, StoredRowChange.Type.NONE, List.of(), false, null, false));
     }
     sizeCheck.finishRow();
     return new Result(
@@ -123,9 +123,10 @@ public final class LoadUndoWriter {
     }
     supports.forEach(support -> writer.addRewrite(UndoEntries.createSupportEntry(key, support)));
     // It follows the entries of a restored row, which apply only under the load's tombstone.
-    if (change.hasDeletion()
-        && tombstone != null
-        && tombstone.includesDeletion(load.getCommit().time())) {
+    if (change.addsDeletion()
+        || (change.hasDeletion()
+            && tombstone != null
+            && tombstone.includesDeletion(load.getCommit().time()))) {
       Tombstone replaced = change.replacedTombstone();
       Value value = replaced == null ? null : Messages.encodeCell(replaced.stored());
       writer.addRewrite(
@@ -135,7 +136,7 @@ public final class LoadUndoWriter {
               value,
               value,
               RewriteReason.UNDO_TOMBSTONE,
-              load.getCommit().time()));
+              change.addsDeletion() ? 0 : load.getCommit().time()));
     }
   }
 
@@ -198,10 +199,10 @@ public final class LoadUndoWriter {
     return change.cells().stream().filter(cell -> !schema.isKeyColumn(cell.column())).toList();
   }
 
-  /** Another tombstone than the load's means that somebody else has deleted the key since. */
+  /** A later tombstone than the load's means that somebody else has deleted the key since. */
   private void restoreRow(KeyChange deletion, @Nullable Tombstone tombstone) {
-    long time = load.getCommit().time();
-    if (tombstone != null && tombstone.stored().getTime() != time) {
+    long time = tombstone == null ? load.getCommit().time() : tombstone.stored().getTime();
+    if (time > load.getCommit().time()) {
       skippedRowCount++;
       return;
     }

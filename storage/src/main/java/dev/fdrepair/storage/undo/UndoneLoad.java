@@ -124,13 +124,13 @@ public final class UndoneLoad {
   void forEachChange(Consumer<KeyChange> action, Runnable inseparableKeyListener) {
     IntPredicate appliesNow = file -> !request.load().isFileUndone(file);
     IntPredicate remains = file -> appliesNow.test(file) && !includesFile(file);
-    int columnCount = getFiles().getSchema().getColumnCount();
     changes.forEachStoredChange(
         request.load().operationId(),
         stored -> {
           if (stored.hasEvents()) {
             action.accept(
-                KeyChange.compareReplays(stored, columnCount, commit.time(), appliesNow, remains));
+                KeyChange.compareReplays(
+                    stored, getFiles().getSchema(), commit.time(), appliesNow, remains));
           } else if (stored.getHasMergedFiles() && request.file().isPresent()) {
             if (!stored.getIsFromOneFile() || includesFile(stored.getFileNumber())) {
               inseparableKeyListener.run();
@@ -165,7 +165,7 @@ public final class UndoneLoad {
                 if (recordedKeys.getCount(key.hash()) == 0) {
                   action.accept(
                       new KeyChange(
-                          key.values(), StoredRowChange.Type.NONE, List.of(), true, null));
+                          key.values(), StoredRowChange.Type.NONE, List.of(), true, null, false));
                 }
               });
     }

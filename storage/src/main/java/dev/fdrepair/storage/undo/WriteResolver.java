@@ -1,14 +1,17 @@
 package dev.fdrepair.storage.undo;
 
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.change.ChangeCodec;
 import dev.fdrepair.storage.change.proto.StoredChangedCell;
-import dev.fdrepair.storage.change.proto.StoredEvents;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.change.proto.StoredWrite;
 import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.merge.EventReplay;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -82,7 +85,9 @@ final class WriteResolver implements AutoCloseable {
     long[] positions = new long[load.getFiles().getSchema().getColumnCount()];
     Arrays.setAll(positions, row.getHistory()::findWritePosition);
     for (LaterLoad later : undoneLoads) {
-      if (Arrays.stream(positions).anyMatch(later.positions()::contains)) {
+      // The undo of a file can have applied a discarded row of another, and that left no position.
+      if (!later.status().isUndone()
+          || Arrays.stream(positions).anyMatch(later.positions()::contains)) {
         Arrays.setAll(
             positions,
             column ->
@@ -156,7 +161,11 @@ final class WriteResolver implements AutoCloseable {
     Arrays.setAll(
         positions,
         column ->
-            positions[column] == later.commitPosition() ? replaced[column] : positions[column]);
+            positions[column] == later.commitPosition()
+                    || (replaced[column] == later.commitPosition()
+                        && positions[column] < later.commitPosition())
+                ? replaced[column]
+                : positions[column]);
   }
 
   /** A row that replaced a deleted one stays the load's if a later write made the undo keep it. */
@@ -179,12 +188,12 @@ final class WriteResolver implements AutoCloseable {
     }
     var index = new ChangeIndex(load.getFiles());
     indexesByLoad.put(status.operationId(), index);
-    long position = load.getChanges().getLoadCommit(status.operationId()).position();
+    WriteStamp commit = load.getChanges().getLoadCommit(status.operationId());
     load.getChanges()
         .forEachStoredChange(
             status.operationId(),
             change ->
-                selectRemainingWrites(change, status, position)
+                selectRemainingWrites(change, status, commit)
                     .ifPresent(writes -> index.addChange(ChangeCodec.decodeKey(change), writes)));
     index.finish();
     return index;
@@ -194,20 +203,25 @@ final class WriteResolver implements AutoCloseable {
    * Returns the last writes of the row without the load's undone files, or nothing if the load
    * still has all of them. The result has a deletion if the load replaced the row with another.
    */
-  private static Optional<StoredRowChange> selectRemainingWrites(
-      StoredRowChange change, LoadStatus status, long position) {
+  private Optional<StoredRowChange> selectRemainingWrites(
+      StoredRowChange change, LoadStatus status, WriteStamp commit) {
     if (change.getInsertPosition() == 0
         || (change.getHasMergedFiles() && !status.isUndone())
         || (!change.hasEvents() && !status.isFileUndone(change.getFileNumber()))) {
       return Optional.empty();
     }
+    Schema schema = load.getFiles().getSchema();
     var remainingColumns = new BitSet();
-    for (StoredEvents.Event event : change.getEvents().getEventsList()) {
-      if (!status.isFileUndone(event.getFileNumber())) {
-        if (event.getIsDeletion()) {
-          return Optional.empty();
+    if (change.hasEvents()) {
+      EventReplay replay =
+          KeyChange.decodeChange(change)
+              .replayEvents(
+                  change.getEvents(), schema, commit.time(), file -> !status.isFileUndone(file));
+      for (RowEvent event : replay.getAppliedEvents()) {
+        remainingColumns.or(event.listColumns());
+        if (event.isDeletion()) {
+          remainingColumns.set(0, schema.getColumnCount());
         }
-        event.getCellsList().forEach(cell -> remainingColumns.set(cell.getColumn()));
       }
     }
     List<StoredChangedCell> changedCells =
@@ -224,7 +238,7 @@ final class WriteResolver implements AutoCloseable {
             .addAllReplacedWrites(change.getReplacedWritesList())
             .addReplacedWrites(
                 StoredWrite.newBuilder()
-                    .setPosition(position)
+                    .setPosition(commit.position())
                     .setColumns(Messages.encodeBitmap(remainingColumns)))
             .setHasDeletion(change.getHasDeletion() && !changedCells.isEmpty())
             .build());

@@ -146,7 +146,7 @@ class FeedModelTest {
 
   private void loadFeed() {
     var options =
-        new KeyModel.Options(random.nextInt(3) > 0, random.nextInt(6) == 0, random.nextInt(6) == 0);
+        new KeyModel.Options(random.nextInt(3) > 0, random.nextInt(6) == 0, random.nextInt(3) == 0);
     int fileCount = random.nextInt(1, MAX_FILE_COUNT + 1);
     List<List<List<String>>> rowsByFile = new ArrayList<>();
     ListMultimap<String, KeyModel.Event> eventsById =
@@ -179,7 +179,7 @@ class FeedModelTest {
             .get(groupFile)
             .add(
                 List.of(
-                    zip + " feed " + index, "c", zip, "wrong " + zip, "1", UNCHANGED, UNCHANGED));
+                    zip + " feed " + index, "u", zip, "wrong " + zip, "1", UNCHANGED, UNCHANGED));
       }
     }
     int load =
@@ -207,13 +207,11 @@ class FeedModelTest {
     return request.withOnDuplicate(options.keepsFirst() ? OnDuplicate.FIRST : OnDuplicate.LAST);
   }
 
-  /** Under {@code first}, all rows have a common column, so that none complements another. */
   private Map<String, String> drawCells(KeyModel.Options options) {
     Map<String, String> cells = new TreeMap<>();
     for (String column : KeyModel.COLUMNS) {
       if (random.nextInt(3) > 0
-          || (options.isIfNewer() && column.equals(KeyModel.SEQUENCE_COLUMN))
-          || (options.keepsFirst() && column.equals("note"))) {
+          || (options.isIfNewer() && column.equals(KeyModel.SEQUENCE_COLUMN))) {
         cells.put(column, drawValue(column));
       }
     }
@@ -272,7 +270,7 @@ class FeedModelTest {
         Set.copyOf(
             Sets.difference(
                 Set.copyOf(IntStream.range(0, MAX_FILE_COUNT).boxed().toList()), remainingFiles));
-    keys.values().forEach(model -> model.undoFiles(load, undoneFiles, remainingFiles.isEmpty()));
+    keys.values().forEach(model -> model.undoFiles(load, undoneFiles));
     remainingFilesByLoad.values().removeIf(Set::isEmpty);
     for (Group group : List.copyOf(groups)) {
       if (group.load == load && files.contains(group.file)) {

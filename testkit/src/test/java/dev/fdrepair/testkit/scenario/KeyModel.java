@@ -2,6 +2,7 @@ package dev.fdrepair.testkit.scenario;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,9 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +23,7 @@ final class KeyModel {
   static final List<String> COLUMNS = List.of(SEQUENCE_COLUMN, "note", "amount");
   private static final int CLIENT = 0;
 
+  private int time;
   private State state = new State(null, null);
   private final List<Write> writes = new ArrayList<>();
   private final Map<Integer, AppliedLoad> loads = new HashMap<>();
@@ -38,10 +39,10 @@ final class KeyModel {
 
   /** {@code earlier} is the last deletion under {@code --if-newer}, unless this is one. */
   private record Tombstone(
-      int author, int sequence, boolean isConditional, @Nullable Tombstone earlier) {
+      int time, int sequence, boolean isConditional, @Nullable Tombstone earlier) {
     Tombstone withEarlier(@Nullable Tombstone previous) {
       return new Tombstone(
-          author,
+          time,
           sequence,
           false,
           previous == null || previous.isConditional ? previous : previous.earlier);
@@ -54,15 +55,12 @@ final class KeyModel {
 
   private record State(@Nullable Map<String, String> cells, @Nullable Tombstone tombstone) {}
 
-  /** A write without a file is that of a whole row, which only its actual reversal removes. */
-  private record Write(int author, OptionalInt file, Set<String> columns) {}
+  /** A write of a whole row is removed only by its actual reversal. */
+  private record Write(int author, boolean isWholeRow, Set<String> columns) {}
 
+  /** {@code input} is in the order of sequence values, files and lines. */
   private record AppliedLoad(
-      State before,
-      List<Event> events,
-      Options options,
-      boolean hasDiscardedFile,
-      Set<Integer> undoneFiles) {}
+      int time, State before, List<Event> input, Options options, Set<Integer> undoneFiles) {}
 
   @Nullable Map<String, String> getCells() {
     return state.cells;
@@ -72,10 +70,7 @@ final class KeyModel {
     Map<String, String> cells = new HashMap<>(requireNonNullElse(state.cells, Map.of()));
     cells.put(column, value);
     writes.add(
-        new Write(
-            CLIENT,
-            OptionalInt.empty(),
-            state.cells == null ? Set.copyOf(COLUMNS) : Set.of(column)));
+        new Write(CLIENT, false, state.cells == null ? Set.copyOf(COLUMNS) : Set.of(column)));
     state = new State(cells, state.tombstone);
   }
 
@@ -84,56 +79,34 @@ final class KeyModel {
       state =
           new State(
               null,
-              new Tombstone(CLIENT, parseSequence(state.cells), false, null)
+              new Tombstone(++time, parseSequence(state.cells), false, null)
                   .withEarlier(state.tombstone));
-      writes.add(new Write(CLIENT, OptionalInt.empty(), Set.copyOf(COLUMNS)));
+      writes.add(new Write(CLIENT, false, Set.copyOf(COLUMNS)));
     }
   }
 
   /** {@code input} is in the order of files and lines. */
   void applyLoad(int load, List<Event> input, Options options) {
-    ToIntFunction<Event> order = event -> options.isIfNewer ? event.getSequence() : 0;
-    List<Event> events = new ArrayList<>();
-    boolean hasDiscardedFile = false;
-    for (Event event : input.stream().sorted(Comparator.comparingInt(order)).toList()) {
-      if (!options.keepsFirst
-          || events.isEmpty()
-          || order.applyAsInt(events.getLast()) != order.applyAsInt(event)) {
-        events.add(event);
-      } else {
-        hasDiscardedFile |= event.file != events.getLast().file;
-      }
-    }
     State before = state;
-    List<Event> applied =
-        events.stream().dropWhile(event -> !isNewer(event, before, options)).toList();
-    loads.put(load, new AppliedLoad(before, applied, options, hasDiscardedFile, new HashSet<>()));
+    List<Event> sortedInput =
+        input.stream().sorted(Comparator.comparingInt(event -> getRank(event, options))).toList();
+    loads.put(load, new AppliedLoad(++time, before, sortedInput, options, new HashSet<>()));
     state = replayLoad(load);
-    for (Event event : applied) {
-      writes.add(
-          new Write(
-              load,
-              OptionalInt.of(event.file),
-              event.isDeletion ? Set.copyOf(COLUMNS) : event.cells.keySet()));
-    }
     if (state.cells != null
         && (before.cells == null
             || (!Objects.equals(before.tombstone, state.tombstone)
                 && !before.cells.equals(state.cells)))) {
-      writes.add(new Write(load, OptionalInt.empty(), Set.copyOf(COLUMNS)));
+      writes.add(new Write(load, true, Set.copyOf(COLUMNS)));
     }
-    // The load's own writes may all be removed, so an empty one marks its position.
-    writes.add(new Write(load, OptionalInt.empty(), Set.of()));
+    writes.add(new Write(load, false, listWrittenColumns(load)));
   }
 
-  /**
-   * {@code files} are all that have been undone, including now. A key that has lost a file's row as
-   * a duplicate is skipped until those are all of the load's files.
-   */
-  void undoFiles(int load, Set<Integer> files, boolean areAllFiles) {
-    if (!loads.containsKey(load) || (loads.get(load).hasDiscardedFile && !areAllFiles)) {
+  /** {@code files} are all that have been undone, including now. */
+  void undoFiles(int load, Set<Integer> files) {
+    if (!loads.containsKey(load)) {
       return;
     }
+    int loadTime = loads.get(load).time;
     State current = replayLoad(load);
     loads.get(load).undoneFiles.addAll(files);
     State target = replayLoad(load);
@@ -141,11 +114,14 @@ final class KeyModel {
     writes.reversed().stream()
         .takeWhile(write -> write.author != load)
         .forEach(write -> laterColumns.addAll(write.columns));
-    writes.removeIf(write -> write.author == load && write.file.stream().anyMatch(files::contains));
+    writes.replaceAll(write ->
+        write.author == load && !write.isWholeRow
+            ? new Write(load, false, listWrittenColumns(load))
+            : write);
     boolean hasDeletion = !Objects.equals(current.tombstone, target.tombstone);
     Map<String, String> cells = state.cells;
     if (current.cells == null) {
-      if (cells == null && (state.tombstone == null || state.tombstone.author == load)) {
+      if (cells == null && (state.tombstone == null || state.tombstone.time <= loadTime)) {
         cells = target.cells;
       }
     } else if (cells != null
@@ -157,19 +133,33 @@ final class KeyModel {
     }
     if (!Objects.equals(cells, state.cells)
         && (cells == null) == (loads.get(load).before.cells == null)) {
-      writes.removeIf(
-          write -> write.author == load && write.file.isEmpty() && !write.columns.isEmpty());
+      writes.removeIf(write -> write.author == load && write.isWholeRow);
+    } else if (cells != null && state.cells == null) {
+      // A row that only a discarded event inserts is the load's too.
+      writes.add(
+          Iterables.indexOf(writes, write -> write.author == load),
+          new Write(load, true, Set.copyOf(COLUMNS)));
     }
-    Tombstone tombstone = state.tombstone;
-    if (hasDeletion && tombstone != null && tombstone.author == load) {
-      tombstone = target.tombstone;
-    } else if (hasDeletion
-        && tombstone != null
-        && tombstone.earlier != null
-        && tombstone.earlier.author == load) {
-      tombstone = tombstone.withEarlier(target.tombstone);
+    state =
+        new State(
+            cells, hasDeletion ? restoreTombstone(loadTime, current, target) : state.tombstone);
+  }
+
+  /** A deletion that somebody has made since the load stays. */
+  private @Nullable Tombstone restoreTombstone(int loadTime, State current, State target) {
+    Tombstone stored = state.tombstone;
+    boolean addsDeletion = current.tombstone == null || current.tombstone.time != loadTime;
+    if (stored == null || stored.time <= loadTime) {
+      return addsDeletion || (stored != null && stored.time == loadTime)
+          ? target.tombstone
+          : stored;
     }
-    state = new State(cells, tombstone);
+    int earlierTime = stored.earlier == null ? 0 : stored.earlier.time;
+    boolean replacesEarlier =
+        addsDeletion
+            ? target.tombstone.isConditional && !stored.isConditional && earlierTime < loadTime
+            : earlierTime == loadTime;
+    return replacesEarlier ? stored.withEarlier(target.tombstone) : stored;
   }
 
   @Override
@@ -196,25 +186,64 @@ final class KeyModel {
     AppliedLoad load = loads.get(number);
     Map<String, String> cells = load.before.cells;
     Tombstone tombstone = load.before.tombstone;
-    for (Event event :
-        load.events.stream()
-            .filter(event -> !load.undoneFiles.contains(event.file))
-            .dropWhile(event -> !isNewer(event, load.before, load.options))
-            .toList()) {
+    for (Event event : listAppliedEvents(load)) {
       if (!event.isDeletion) {
         if (cells != null || !load.options.isUpdateOnly) {
           cells = new HashMap<>(requireNonNullElse(cells, Map.of()));
           cells.putAll(event.cells);
         }
       } else if (load.options.isIfNewer) {
-        tombstone = new Tombstone(number, event.getSequence(), true, null);
+        tombstone = new Tombstone(load.time, event.getSequence(), true, null);
         cells = null;
       } else if (cells != null) {
-        tombstone = new Tombstone(number, parseSequence(cells), false, null).withEarlier(tombstone);
+        tombstone =
+            new Tombstone(load.time, parseSequence(cells), false, null).withEarlier(tombstone);
         cells = null;
       }
     }
     return new State(cells, tombstone);
+  }
+
+  private Set<String> listWrittenColumns(int load) {
+    Set<String> columns = new HashSet<>();
+    for (Event event : listAppliedEvents(loads.get(load))) {
+      columns.addAll(event.isDeletion ? COLUMNS : event.cells.keySet());
+    }
+    return columns;
+  }
+
+  /** Returns the events that a load of only the remaining files would apply. */
+  private static List<Event> listAppliedEvents(AppliedLoad load) {
+    List<Event> input =
+        load.input.stream().filter(event -> !load.undoneFiles.contains(event.file)).toList();
+    List<Event> events = new ArrayList<>();
+    for (int index = 0; index < input.size(); index++) {
+      Event event = input.get(index);
+      Predicate<Event> isTied =
+          other -> getRank(other, load.options) == getRank(event, load.options);
+      List<Event> earlierEvents = input.subList(0, index).stream().filter(isTied).toList();
+      boolean isComplement =
+          !event.isDeletion
+              && earlierEvents.stream()
+                  .noneMatch(earlier -> earlier.isDeletion || earlier.file == event.file)
+              && events.stream()
+                  .filter(isTied)
+                  .noneMatch(kept -> haveCommonColumn(kept, event, load.options));
+      if (!load.options.keepsFirst || earlierEvents.isEmpty() || isComplement) {
+        events.add(event);
+      }
+    }
+    return events.stream().dropWhile(event -> !isNewer(event, load.before, load.options)).toList();
+  }
+
+  private static boolean haveCommonColumn(Event first, Event second, Options options) {
+    return first.cells.keySet().stream()
+        .filter(column -> !(options.isIfNewer && column.equals(SEQUENCE_COLUMN)))
+        .anyMatch(second.cells::containsKey);
+  }
+
+  private static int getRank(Event event, Options options) {
+    return options.isIfNewer ? event.getSequence() : 0;
   }
 
   private static boolean isNewer(Event event, State stored, Options options) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -217,21 +216,20 @@ class LoadUndoTest {
   }
 
   @Test
-  void undoOfOneFileSkipsTheKeysWhoseOtherRowsWereDiscarded() {
-    createTable("1,a,A");
+  void undoOfOneFileAppliesTheRowsThatItHadDiscarded() {
+    createTable("1,a,A", "5,a,A");
     int load =
         loadFiles(
             REQUEST.withOnDuplicate(OnDuplicate.FIRST),
-            splitRows("1,a,east,u", "2,a,east,c", "3,a,east,c"),
-            splitRows("1,a,west,u", "2,a,west,c"),
+            splitRows("1,a,east,u", "2,a,east,c", "3,a,east,c", "5,a,east,u", "6,,,d"),
+            splitRows("1,a,west,u", "2,a,west,c", "5,,,d", "6,a,west,c"),
             splitRows("4,a,north,c"));
 
     assertThat(undoFile(load, 2).getStatistics().getLoadUndo().getSkippedRows()).isZero();
-    assertThat(undoFile(load, 0).getStatistics().getLoadUndo().getSkippedRows()).isEqualTo(2);
-    assertThat(readRows()).containsExactly("1,a,east", "2,a,east");
-    expectFailure("west", () -> assertThat(readRows()).containsExactly("1,a,west", "2,a,west"));
+    assertThat(undoFile(load, 0).getStatistics().getLoadUndo().getSkippedRows()).isZero();
+    assertThat(readRows()).containsExactly("1,a,west", "2,a,west", "6,a,west");
     undoFile(load, 1);
-    assertThat(readRows()).containsExactly("1,a,A");
+    assertThat(readRows()).containsExactly("1,a,A", "5,a,A");
   }
 
   @Test
