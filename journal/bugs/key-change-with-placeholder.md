@@ -10,6 +10,12 @@
 Copying the cell from the deleted key would be a guess: nothing in a flattened event names that key, and the two events can be in different files. Refusing every inserted row with a placeholder
 would stop feeds that start without a snapshot, so a notice counts those.
 
-**Cost.** Only rows with a placeholder are checked. A feed without an operation column gets the notice, not the refusal.
+That left feeds with another placeholder, and those with only a flag such as `__deleted`. With `--delete-if`, any placeholder but an empty one now counts. Without an operation column, an update of a missing row
+has the bytes of a changed key, so the load is refused if it inserts a row with a placeholder and also deletes or skips one. The message offers a column `__op`, with which such a feed loads unattended.
+Pairing the two events by adjacent lines or by equal cells was rejected: they can be in different files, and a trigger can change other cells.
 
-**Test.** `AmbiguousEventTest.changedKeyWithAPlaceholderFailsTheLoadAlthoughItMayRejectRows` and `insertedRowWithAnUnchangedCellIsReported`.
+**Still open.** The shards do not know whether an inserted row lacks a cell because of a placeholder or because its file lacks the column, so a feed without an operation column whose files differ gets only the notice.
+
+**Cost.** Only rows with a placeholder are checked. A change feed that marks the missing cells of inserts with its placeholder must leave them empty.
+
+**Test.** `AmbiguousEventTest.changedKeyWithAPlaceholderFailsTheLoadAlthoughItMayRejectRows`, `changedKeyFailsWithAnyPlaceholderAndWithoutAnOperation` and `insertedRowWithAnUnchangedCellIsReported`.

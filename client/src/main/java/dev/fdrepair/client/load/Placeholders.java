@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fdrepair.client.load.proto.FeedSettings;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -13,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -37,24 +40,71 @@ final class Placeholders {
   }
 
   /**
-   * Whether {@code name} stands for a value that the source has. A text that the user chooses, such
-   * as an empty one, may as well stand for no value.
+   * Whether {@code name} stands for a value that the source has. An empty text may as well stand
+   * for no value, and so may any other that the user chooses, unless the load is a change feed.
    */
-  static boolean hidesValue(String name) {
-    return name.equals(DEBEZIUM) || name.equals(POSTGRESQL);
+  static boolean hidesValue(String name, boolean hasDeleteCondition) {
+    return name.equals(DEBEZIUM)
+        || name.equals(POSTGRESQL)
+        || (hasDeleteCondition && !name.isEmpty());
   }
 
-  /** Returns a notice if a new row has a placeholder, which becomes NULL. */
+  /** Returns the indexes of the plan's source columns that tell an insert from an update. */
+  static BitSet findOperationColumns(LoadPlan plan) {
+    List<String> names = plan.getSourceColumnNamesList();
+    var indexes = new BitSet();
+    for (FeedSettings.DeleteCondition condition : plan.getSettings().getDeleteConditionsList()) {
+      if (condition.getValue().matches("(?i)d|delete")) {
+        indexes.set(ColumnNames.resolveColumn(names, condition.getColumn(), "--delete-if"));
+      }
+    }
+    for (int index = 0; index < names.size(); index++) {
+      // Both are Debezium's names for the operation, but a stored "op" can be the table's own data.
+      String name = names.get(index).toLowerCase(Locale.ROOT);
+      if (name.equals("__op") || (name.equals("op") && plan.getSourceCells(index) < 0)) {
+        indexes.set(index);
+      }
+    }
+    return indexes;
+  }
+
+  /**
+   * Returns a notice if a new row has a placeholder, which becomes NULL. Throws INVALID_INPUT if
+   * that row can be the new key of one that the load deletes.
+   */
   static Optional<String> describeIncompleteInserts(
       LoadPlan plan, Collection<FinishShardResponse> shards) {
     long rowCount = shards.stream().mapToLong(FinishShardResponse::getIncompleteInsertCount).sum();
-    return rowCount == 0 || plan.getSettings().getUnchangedValuesCount() == 0
-        ? Optional.empty()
-        : Optional.of(
-            "%d of the inserted rows get NULL for an --unchanged-value placeholder%s, because they have no stored value to keep"
-                .formatted(
-                    rowCount,
-                    plan.getHasPartialFiles() ? " or for a column that their file lacks" : ""));
+    if (rowCount == 0 || plan.getSettings().getUnchangedValuesCount() == 0) {
+      return Optional.empty();
+    }
+    if (canChangeKeys(plan, shards)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          ("%d of the inserted rows have an --unchanged-value placeholder but no stored value to keep, and the load can delete rows,"
+                  + " so they can be rows whose key has changed; copy the cells of the former keys into those lines, or leave"
+                  + " them empty for NULL, or add a column `__op` that is 'u' in updates and 'c' in inserts")
+              .formatted(rowCount));
+    }
+    return Optional.of(
+        "%d of the inserted rows get NULL for an --unchanged-value placeholder%s, because they have no stored value to keep"
+            .formatted(
+                rowCount,
+                plan.getHasPartialFiles() ? " or for a column that their file lacks" : ""));
+  }
+
+  /**
+   * With an operation column, {@link RowMapper} has refused each insert with a placeholder. A key
+   * that the load both inserts and deletes counts as skipped.
+   */
+  private static boolean canChangeKeys(LoadPlan plan, Collection<FinishShardResponse> shards) {
+    FeedSettings settings = plan.getSettings();
+    return settings.getDeleteConditionsCount() > 0
+        && !settings.getUnchangedValuesList().contains("")
+        && findOperationColumns(plan).isEmpty()
+        && !plan.getHasPartialFiles()
+        && shards.stream()
+            .anyMatch(shard -> shard.getCounts().getDeleted() + shard.getCounts().getSkipped() > 0);
   }
 
   /** Returns the text by which {@code --unchanged-value} names the cell, or null for any other. */

@@ -76,17 +76,11 @@ final class RowMapper {
               ColumnNames.resolveColumn(planNames, condition.getColumn(), "--delete-if"));
       if (sourceIndex >= 0) {
         deleteConditions.add(new Condition(sourceIndex, condition.getValue(), new HashSet<>()));
-        if (condition.getValue().matches("(?i)d|delete")) {
-          operationSourceIndexes.set(sourceIndex);
-        }
       }
     }
+    BitSet operationIndexes = Placeholders.findOperationColumns(plan);
     for (int index = 0; index < sourceNames.size(); index++) {
-      // Both are Debezium's names for the operation, but a stored "op" can be the table's own data.
-      String name = sourceNames.get(index).toLowerCase(Locale.ROOT);
-      if (name.equals("__op") || (name.equals("op") && cellsBySourceIndex[index] < 0)) {
-        operationSourceIndexes.set(index);
-      }
+      operationSourceIndexes.set(index, operationIndexes.get(planIndexes.get(index)));
     }
     columnCount = plan.getColumnsCount();
     ifNewerCell =
@@ -120,7 +114,7 @@ final class RowMapper {
       String placeholder = placeholders.findName(buffer, offsets[cell], lengths[cell]);
       if (placeholder != null) {
         checkUnchangedValue(placeholder, index);
-        if (Placeholders.hidesValue(placeholder)) {
+        if (Placeholders.hidesValue(placeholder, hasActionCell)) {
           checkNoInsert(buffer, sourceOffsets, sourceLengths, index);
         }
         lengths[cell] = RowSink.KEPT_LENGTH;

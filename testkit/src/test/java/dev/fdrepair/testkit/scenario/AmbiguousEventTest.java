@@ -87,6 +87,30 @@ class AmbiguousEventTest {
         .hasMessageContaining("no value to keep");
   }
 
+  @ParameterizedTest
+  @CsvSource({"d, c, no value to keep", "true, false, key has changed"})
+  void changedKeyFailsWithAnyPlaceholderAndWithoutAnOperation(
+      String deletion, String insert, String message) {
+    LoadRequest request = REQUEST.withDeleteCondition("flag", deletion).withUnchangedValue("?");
+    List<String> columns = List.of("id", "note", "flag");
+    var keyChange =
+        new ListRowSource(columns, List.of(List.of("A", "", deletion), List.of("B", "?", insert)));
+    var otherChanges =
+        new ListRowSource(
+            columns, List.of(List.of("A", "", deletion), List.of("B", "new", insert)));
+
+    assertThatThrownBy(() -> fixture.client.getLoader().loadRows(request, keyChange, _ -> {}))
+        .hasMessageContaining(message);
+    assertThat(
+            fixture
+                .client
+                .getLoader()
+                .loadRows(request, otherChanges, _ -> {})
+                .counts()
+                .getDeleted())
+        .isOne();
+  }
+
   @Test
   void insertedRowWithAnUnchangedCellIsReported() {
     LoadRequest request = REQUEST.withDeleteCondition("op", "d").withUnchangedValue(PLACEHOLDER);
