@@ -33,6 +33,7 @@ import dev.fdrepair.server.membership.ShardMapView;
 import dev.fdrepair.server.membership.WitnessPlanner;
 import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.server.operation.LoadStager;
+import dev.fdrepair.server.operation.MissedChangeAdopter;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
@@ -376,7 +377,12 @@ public final class Node implements AutoCloseable {
     controller.addLeaderTask("indexes", indexes::maintainIndexes);
     controller.addLeaderTask("operations", operations::driveOperations);
     controller.addLeaderTask(
-        "recovery", new TableRecoverer(controller, environment.random())::recoverTables);
+        "recovery",
+        new TableRecoverer(
+                controller,
+                new MissedChangeAdopter(controller, controllerClient.getRouter()),
+                environment.random())
+            ::recoverTables);
     controller.addLeaderTask(
         "unlisted-tables",
         new UnlistedTableRecoverer(scheduler, controller, controllerClient.getRouter())

@@ -36,7 +36,10 @@ abstract class RecoveryCommand extends ClientCommand {
             : Lists.transform(plan.groups(), GroupRecovery::group);
     List<String> unrecoveredTables =
         leaderlessGroups.isEmpty() ? recovery.listUnrecoveredTables() : List.of();
-    var view = new RecoveryView(plan, isExecuted, leaderlessGroups, unrecoveredTables);
+    List<String> adoptedTables =
+        leaderlessGroups.isEmpty() ? recovery.listAdoptedTables() : List.of();
+    var view =
+        new RecoveryView(plan, isExecuted, leaderlessGroups, unrecoveredTables, adoptedTables);
     terminal.printResult(view.toJson(), view.toText());
     if (!isExecuted) {
       return ExitCodes.BAD_INPUT;

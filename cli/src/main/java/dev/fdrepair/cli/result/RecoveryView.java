@@ -20,7 +20,8 @@ public record RecoveryView(
     RecoveryPlan plan,
     boolean isExecuted,
     List<Integer> leaderlessGroups,
-    List<String> unrecoveredTables) {
+    List<String> unrecoveredTables,
+    List<String> adoptedTables) {
   public record ReplicaJson(int node, int term, long position) {}
 
   /** {@code shard} is -1 for the controller. */
@@ -37,7 +38,8 @@ public record RecoveryView(
       List<Integer> shardsAtRisk,
       boolean executed,
       List<Integer> leaderlessShards,
-      List<String> unrecoveredTables) {}
+      List<String> unrecoveredTables,
+      List<String> adoptedTables) {}
 
   public RecoveryJson toJson() {
     return new RecoveryJson(
@@ -54,7 +56,8 @@ public record RecoveryView(
         plan.listGroupsAtRisk(),
         isExecuted,
         leaderlessGroups,
-        unrecoveredTables);
+        unrecoveredTables,
+        adoptedTables);
   }
 
   public String toText() {
@@ -95,6 +98,11 @@ public record RecoveryView(
       text +=
           " The shards of the tables %s have no common version, or have yet to repeat a purge. If repeating the command does not help, drop and restore them."
               .formatted(unrecoveredTables);
+    }
+    if (!adoptedTables.isEmpty()) {
+      text +=
+          " The controller had missed the creation of the tables %s, which have their rows, but no rules, indexes, passes or load history."
+              .formatted(adoptedTables);
     }
     if (plan.mayLoseData()) {
       text +=

@@ -128,6 +128,14 @@ public final class RecoveryClient {
     return scheduler.await(requestUnrecoveredTables()).getNamesList();
   }
 
+  /**
+   * Returns the tables whose creation a promoted controller had missed, until they get rules. Needs
+   * the controller.
+   */
+  public List<String> listAdoptedTables() {
+    return scheduler.await(requestUnrecoveredTables()).getAdoptedNamesList();
+  }
+
   private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> requestFactory) {
     scheduler.await(
         Futures.collectResults(

@@ -116,6 +116,7 @@ public record Catalog(CatalogState state) {
       case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
       case RECONCILE_TABLE -> RecoveryTransitions.reconcileTable(base, command.getReconcileTable());
       case ADOPT_TABLE -> RecoveryTransitions.adoptTable(base, command.getAdoptTable());
+      case ADOPT_CHANGES -> RecoveryTransitions.adoptChanges(base, command.getAdoptChanges());
       case FINISH_PROMOTIONS ->
           RecoveryTransitions.finishPromotions(base, command.getFinishPromotions());
       case BEGIN_SPLIT -> SplitTransitions.beginSplit(base, command.getBeginSplit());

@@ -7,13 +7,15 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.server.controller.proto.AdoptChanges;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.Promotions;
-import dev.fdrepair.server.controller.proto.PurgeRecord;
 import dev.fdrepair.server.controller.proto.ReconcileTable;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.handler.RecentPurges;
+import dev.fdrepair.server.shard.proto.PurgeRecord;
 import java.util.List;
 
 /**
@@ -23,9 +25,6 @@ import java.util.List;
 final class RecoveryTransitions {
   /** Exceeds the number of commands, and so of table versions, that a survivor can have missed. */
   private static final long MAX_MISSED_COMMANDS = 10_000_000;
-
-  /** This holds thousands of keys, and a survivor normally misses a minute of purges at most. */
-  private static final int MAX_RECENT_PURGE_BYTES = 128 << 10;
 
   private RecoveryTransitions() {}
 
@@ -48,7 +47,8 @@ final class RecoveryTransitions {
   /**
    * The shards may have committed a creation that is undecided in {@code survivor}, and its abort
    * would drop the table. So the catalog forgets it, and treats it like one that it has missed
-   * entirely.
+   * entirely. It forgets an undecided split too, whose abort would discard the rows that a prepared
+   * shard has received from a parent that has already committed.
    */
   private static Catalog recordLoss(Catalog recovering, Catalog survivor, long lastKnownPosition) {
     CatalogState.Builder state = recovering.state().toBuilder();
@@ -56,10 +56,19 @@ final class RecoveryTransitions {
         state.getPromotions().hasLostAfterPosition()
             ? state.getPromotions().getLostAfterPosition()
             : lastKnownPosition;
+    if (!state.getPromotions().hasLostAfterPosition()) {
+      state.clearAdoptedTableIds();
+    }
     for (OperationRecord operation : survivor.listOpenOperations()) {
       if (!operation.hasDecision() && operation.getTable().getVersion() == 0) {
         state.removeOperations(operation.getId());
         lostAfterPosition = Math.min(lostAfterPosition, operation.getId() - 1);
+      } else if (!operation.hasDecision() && operation.getKind() == OperationKind.SPLIT) {
+        String name = operation.getTable().getName();
+        state
+            .removeOperations(operation.getId())
+            .putTables(
+                name, state.getTablesOrThrow(name).toBuilder().clearLockOperationId().build());
       }
     }
     state.getPromotionsBuilder().setLostAfterPosition(lostAfterPosition);
@@ -136,12 +145,32 @@ final class RecoveryTransitions {
             .anyMatch(listed -> listed.getTable().getTableId() == table.getTableId())) {
       return catalog;
     }
-    return catalog.withTable(
-        TableRecord.newBuilder()
-            .setTable(table)
-            .setCreationPosition(catalog.state().getPosition())
-            .setRecoveryVersion(table.getVersion() + 1)
-            .build());
+    return new Catalog(catalog.state().toBuilder().addAdoptedTableIds(table.getTableId()).build())
+        .withTable(
+            TableRecord.newBuilder()
+                .setTable(table)
+                .setCreationPosition(catalog.state().getPosition())
+                .setRecoveryVersion(table.getVersion() + 1)
+                .build());
+  }
+
+  /** The marker of a RECOVER has the shard count, so this needs the table's lock to be free. */
+  static Catalog adoptChanges(Catalog catalog, AdoptChanges command) {
+    TableRecord current = catalog.getTable(command.getTable(), command.getTableId());
+    PassTransitions.checkPrecondition(current.getRecoveryVersion() > 0, "the recovery has ended");
+    catalog.checkUnlocked(current);
+    TableRecord.Builder table = current.toBuilder();
+    table
+        .getTableBuilder()
+        .setShardCount(
+            Math.max(current.getTable().getShardCount(), command.getChanges().getShardCount()));
+    for (PurgeRecord purge : command.getChanges().getPurgesList()) {
+      if (purge.getOperationId() > table.getTable().getPurgeOperationId()) {
+        table.getTableBuilder().setPurgeOperationId(purge.getOperationId());
+        addRecentPurge(table, purge);
+      }
+    }
+    return catalog.withTable(table.build());
   }
 
   static Catalog finishPromotions(Catalog catalog, Promotions finished) {
@@ -161,16 +190,17 @@ final class RecoveryTransitions {
       table.clearMissedPurges().addAllMissedPurges(missed);
     }
     if (isCommitted) {
-      table.addRecentPurges(
+      addRecentPurge(
+          table,
           PurgeRecord.newBuilder()
               .setOperationId(purge.getId())
-              .addAllKey(purge.getPurgedKeyList()));
-      long byteCount =
-          table.getRecentPurgesList().stream().mapToLong(PurgeRecord::getSerializedSize).sum();
-      while (byteCount > MAX_RECENT_PURGE_BYTES && table.getRecentPurgesCount() > 1) {
-        byteCount -= table.getRecentPurges(0).getSerializedSize();
-        table.removeRecentPurges(0);
-      }
+              .addAllKey(purge.getPurgedKeyList())
+              .build());
     }
+  }
+
+  private static void addRecentPurge(TableRecord.Builder table, PurgeRecord purge) {
+    List<PurgeRecord> purges = RecentPurges.appendPurge(table.getRecentPurgesList(), purge);
+    table.clearRecentPurges().addAllRecentPurges(purges);
   }
 }

@@ -8,6 +8,7 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
 import dev.fdrepair.client.recovery.proto.NodeLogs;
@@ -24,6 +25,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.shard.proto.ShardCommand;
@@ -96,6 +98,14 @@ record RecoveryService(
         .thenApply(catalog ->
             TableNames.newBuilder()
                 .setMayLackTables(catalog.state().hasPromotions())
+                .addAllAdoptedNames(
+                    catalog.listTables().stream()
+                        .map(TableRecord::getTable)
+                        .filter(table ->
+                            catalog.state().getAdoptedTableIdsList().contains(table.getTableId())
+                                && table.getRulesVersion() == 0)
+                        .map(TableDescriptor::getName)
+                        .toList())
                 .addAllNames(
                     catalog.listTables().stream()
                         .filter(table ->
@@ -119,6 +129,13 @@ record RecoveryService(
 
   private CompletableFuture<?> promoteReplica(Promotion promotion, ShardMapChanges newestMap) {
     int group = promotion.getGroup();
+    if (!raft.getPlacements().containsKey(group)
+        && group < view.getControllerClient().getShardMap().getGroupCount()) {
+      // The request's map has just brought the groups of a split, which another thread registers.
+      var delay = new CompletableFuture<Boolean>();
+      scheduler.schedule(RETRY_DELAY, () -> delay.complete(true));
+      return delay.thenCompose(_ -> promoteReplica(promotion, newestMap));
+    }
     return raft.promoteReplica(
             promotion,
             group == ShardMap.CONTROLLER_GROUP

@@ -31,6 +31,7 @@ import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.storage.split.TableSplitter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -175,10 +176,19 @@ public final class SplitScheduler {
                 cancellation.await(
                     writer.executeCommand(ShardMapCommand.newBuilder().setAddGroups(groups))));
       }
-    } else if (!listUnsplitTables().isEmpty()
-        && rebuilder.getProgress().getRemainingReplicaCount() == 0) {
-      splitNextTable(cancellation);
+    } else if (!listUnsplitTables().isEmpty()) {
+      RebalanceProgress moves = rebuilder.getProgress();
+      if (moves.getRemainingReplicaCount() == 0 && !hasDownReplica(shardMap, moves)) {
+        splitNextTable(cancellation);
+      }
     }
+  }
+
+  /** A split would hold its table's lock while it waits for such a replica. */
+  private static boolean hasDownReplica(ShardMap shardMap, RebalanceProgress moves) {
+    return IntStream.range(0, shardMap.getShardCount())
+        .mapToObj(shardMap::getReplicas)
+        .anyMatch(nodes -> !Collections.disjoint(nodes, moves.getDownNodeIdsList()));
   }
 
   /**

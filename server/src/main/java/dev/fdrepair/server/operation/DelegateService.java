@@ -47,6 +47,12 @@ public final class DelegateService {
     }
     return sum.setSupersededRewrites(
             counts.stream().mapToLong(OperationCounts::getSupersededRewrites).sum())
+        .addAllLaggingNodes(
+            counts.stream()
+                .flatMap(shard -> shard.getLaggingNodesList().stream())
+                .distinct()
+                .sorted()
+                .toList())
         .setLacksPurgedKey(counts.stream().anyMatch(OperationCounts::getLacksPurgedKey))
         .setRestoredCells(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
         .setSkippedCells(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())

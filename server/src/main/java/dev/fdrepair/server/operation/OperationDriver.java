@@ -109,10 +109,17 @@ final class OperationDriver {
   }
 
   void runToClose() {
-    // A promoted controller forgets an undecided creation, possibly after this driver has started.
-    if (!dependencies.controller().getLocalCatalog().state().containsOperations(operationId)) {
-      return;
+    try {
+      runPhases();
+    } catch (FdRepairException failure) {
+      // A promoted controller forgets some operations, possibly after their drivers have started.
+      if (dependencies.controller().getLocalCatalog().state().containsOperations(operationId)) {
+        throw failure;
+      }
     }
+  }
+
+  private void runPhases() {
     if (!getOperation().hasDecision()) {
       decideOperation();
     }

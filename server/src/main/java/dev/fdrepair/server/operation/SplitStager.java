@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RedactPasses;
+import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.SplitRequest;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,6 +45,9 @@ public record SplitStager(
 
   /** Lets the writes that an attempt has held back complete before the next one. */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Covers the restart of a node. Meanwhile the split holds the table's lock. */
+  private static final Duration MIN_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Deadline DEADLINE =
       new Deadline(Duration.ofDays(1), "the operation took more than a day");
@@ -107,7 +111,7 @@ public record SplitStager(
     Duration previousTime = DEADLINE.timeout();
     for (int round = 1; ; round++) {
       long startNanos = scheduler.getNanoTime();
-      if (participants.splitAll(split, request, cancellation).getLacksPurgedKey()
+      if (runReplicatedRound(split, request, cancellation).getLacksPurgedKey()
           && !request.getPurge().getHasLogLines()) {
         return Optional.empty();
       }
@@ -120,6 +124,29 @@ public record SplitStager(
       }
       previousTime = time;
     }
+  }
+
+  /**
+   * Repeats an early round until every replica has it. The commit deletes the parents' rows, so a
+   * survivor without a provisional cut would have lost all rows of its shard.
+   */
+  private OperationCounts runReplicatedRound(
+      OperationRecord split, SplitRequest request, Cancellation cancellation) {
+    long startNanos = scheduler.getNanoTime();
+    OperationCounts counts = participants.splitAll(split, request, cancellation);
+    long endNanos = scheduler.getNanoTime();
+    // The slowest replicas may need as long again as the majority.
+    long deadlineNanos = endNanos + MIN_REPLICA_TIMEOUT.toNanos() + (endNanos - startNanos);
+    while (counts.getLaggingNodesCount() > 0) {
+      if (scheduler.getNanoTime() - deadlineNanos > 0) {
+        throw new FdRepairException(
+            ErrorCode.ABORTED,
+            "the nodes %s have not stored their new shards, because they are down, slow or full"
+                .formatted(counts.getLaggingNodesList()));
+      }
+      counts = participants.splitAll(split, request, cancellation);
+    }
+    return counts;
   }
 
   private void runLastRound(

@@ -1,6 +1,9 @@
 package dev.fdrepair.server.operation;
 
 import dev.fdrepair.client.admin.proto.PurgeRowRequest;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
@@ -12,12 +15,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Begins a RECOVER for each table that needs one after a promotion, until one commits, and then
  * repeats the purges that its shards have missed.
  */
-public record TableRecoverer(Controller controller, RandomGenerator random) {
+public record TableRecoverer(
+    Controller controller, MissedChangeAdopter adopter, RandomGenerator random) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableRecoverer.class);
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(1);
 
   /** Lets the other shards' promotions arrive, and a drop take the lock between two attempts. */
@@ -45,11 +52,7 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
       leadership.getCancellation().sleep(needsDelay ? START_DELAY : PURGE_DELAY);
       for (TableRecord table : listDueTables(controller.getLocalCatalog())) {
         if (table.getRecoveryVersion() > 0) {
-          leadership
-              .getCancellation()
-              .await(
-                  controller.executeCommand(
-                      CatalogCommand.newBuilder().setBeginRecovery(table.getTable().getName())));
+          beginRecovery(table.getTable(), leadership.getCancellation());
         } else {
           lastPurgeIdsByTable.put(
               table.getTable().getTableId(), table.getMissedPurges(0).getOperationId());
@@ -57,6 +60,19 @@ public record TableRecoverer(Controller controller, RandomGenerator random) {
         }
       }
     }
+  }
+
+  /** After a failure, the table stays due. */
+  private void beginRecovery(TableDescriptor table, Cancellation cancellation) {
+    try {
+      adopter.adoptChanges(table, cancellation);
+    } catch (FdRepairException failure) {
+      cancellation.throwIfCancelled();
+      LOGGER.debug("The recovery of table {} waits: {}", table.getName(), failure.getMessage());
+      return;
+    }
+    cancellation.await(
+        controller.executeCommand(CatalogCommand.newBuilder().setBeginRecovery(table.getName())));
   }
 
   /** If another operation takes the lock first, the table stays due. */

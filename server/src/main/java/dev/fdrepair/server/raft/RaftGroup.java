@@ -2,6 +2,7 @@ package dev.fdrepair.server.raft;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.server.files.ReplicatedFiles;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,12 @@ public interface RaftGroup<R> {
    * up to two heartbeats.
    */
   void updateFollowers();
+
+  /**
+   * On the leader, waits until all voters and placed replicas have the committed log. Yields the
+   * nodes of those that lack it after {@code timeout}.
+   */
+  CompletableFuture<List<Integer>> awaitAllReplicas(Duration timeout);
 
   /**
    * Stops the replica because a file failed its checksum. The replica fetches the file again, or

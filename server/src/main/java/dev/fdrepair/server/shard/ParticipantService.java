@@ -48,6 +48,7 @@ final class ParticipantService {
   void registerHandlers(Dispatcher dispatcher) {
     loadUndos.registerHandlers(dispatcher);
     new UnlistedTableService(replicas).registerHandlers(dispatcher);
+    new MissedChangeService(replicas).registerHandlers(dispatcher);
     dispatcher.register(
         ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
     dispatcher.register(

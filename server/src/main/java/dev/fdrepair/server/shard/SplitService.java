@@ -1,10 +1,11 @@
 package dev.fdrepair.server.shard;
 
-import com.google.protobuf.Empty;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.ByteRateLimiter;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Futures;
@@ -41,19 +42,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shards' side of a split by k, in which shard s is the parent of the shards k*s to k*s+k-1.
  * The parent's leader writes each child's files, and that child's leader fetches and replicates
- * them. All of this is soft state, until a child stages its part of the final cut. A purge has k =
- * 1. Thread-safe.
+ * them. All of this is soft state, until a child stages its part of a cut. A purge has k = 1.
+ * Thread-safe.
  */
 final class SplitService {
   static final Method<SplitRequest, OperationCounts> SPLIT_SHARD =
       Method.of("shard.split", Role.NODE, SplitRequest.parser(), OperationCounts.parser());
-  private static final Method<ReceiveSplitRequest, Empty> RECEIVE_PART =
-      Method.of("shard.receiveSplit", Role.NODE, ReceiveSplitRequest.parser(), Empty.parser());
+  private static final Method<ReceiveSplitRequest, OperationCounts> RECEIVE_PART =
+      Method.of(
+          "shard.receiveSplit", Role.NODE, ReceiveSplitRequest.parser(), OperationCounts.parser());
 
   /**
    * The transfers go on after this time, and the coordinator's next request waits for them again.
    */
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(8);
+
+  /** After this wait for its replicas, a round ends and names those that lag. */
+  private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(2);
 
   /** About a third of what a core can rewrite. The last round is not limited. */
   private static final long BYTES_PER_CORE_SECOND = 16_000_000;
@@ -95,14 +100,19 @@ final class SplitService {
             session
                 .writeParts(request)
                 .thenCompose(parts -> sendParts(request, parts))
-                .thenApply(_ ->
+                .thenApply(children ->
                     OperationCounts.newBuilder()
+                        .addAllLaggingNodes(
+                            children.stream()
+                                .flatMap(child -> child.getLaggingNodesList().stream())
+                                .toList())
                         .setLacksPurgedKey(session.lacksPurgedKey(request))
                         .build()))
         .handle(SplitService::createResponse);
   }
 
-  private CompletableFuture<?> sendParts(SplitRequest request, List<SplitCut> parts) {
+  private CompletableFuture<List<OperationCounts>> sendParts(
+      SplitRequest request, List<SplitCut> parts) {
     return Futures.collectResults(
         IntStream.range(0, parts.size())
             .mapToObj(child ->
@@ -110,21 +120,38 @@ final class SplitService {
             .toList());
   }
 
-  private CompletableFuture<Empty> sendPart(SplitRequest request, int shard, SplitCut part) {
+  private CompletableFuture<OperationCounts> sendPart(
+      SplitRequest request, int shard, SplitCut part) {
+    ClusterVersion version = Release.getActiveVersion();
+    SplitCut.Builder sentPart = part.toBuilder();
+    if (request.getIsFinal()) {
+      if (version.keepsPurgedKeysOnShards()) {
+        sentPart.addAllPurgedKey(request.getPurge().getKeyList());
+      }
+    } else if (!request.hasPurge() && version.hasProvisionalSplits()) {
+      sentPart.setIsProvisional(true);
+    } else {
+      sentPart.clearCut();
+    }
     var message =
         ReceiveSplitRequest.newBuilder()
             .setShard(shard)
             .setOperation(request.getOperation())
             .setParentShard(request.getShard())
             .setParentNode(nodeId)
-            .setPart(request.getIsFinal() ? part.toBuilder() : part.toBuilder().clearCut());
+            .setPart(sentPart);
     return router.callLeader(shard, RECEIVE_PART, message.build(), RECEIVE_TIMEOUT);
   }
 
-  private CompletableFuture<Empty> receivePart(ReceiveSplitRequest request) {
+  private CompletableFuture<OperationCounts> receivePart(ReceiveSplitRequest request) {
     return openSession(request.getShard(), request.getOperation())
         .thenCompose(session -> session.receivePart(request))
-        .handle((_, failure) -> createResponse(Empty.getDefaultInstance(), failure));
+        .thenCompose(_ ->
+            request.getPart().getIsProvisional()
+                ? replicas.apply(request.getShard()).getGroup().awaitAllReplicas(REPLICA_TIMEOUT)
+                : CompletableFuture.completedFuture(List.<Integer>of()))
+        .thenApply(nodes -> OperationCounts.newBuilder().addAllLaggingNodes(nodes).build())
+        .handle(SplitService::createResponse);
   }
 
   /**

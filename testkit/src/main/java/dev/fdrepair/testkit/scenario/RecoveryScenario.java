@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed: tables change, and are split, backed up and restored. One node misses some changes, and
  * two others are then lost. After the recovery, only the shards at risk may differ from the model,
- * and every kind of change must work again.
+ * only in the rows that have changed since that node stopped, and every kind of change must work
+ * again.
  */
 public final class RecoveryScenario {
   private static final List<Integer> NODE_COUNTS = List.of(3, 5, 5);
@@ -57,6 +59,8 @@ public final class RecoveryScenario {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(3);
   private static final int MAX_STEP_COUNT = 6;
   private static final int KEEP_COUNT = 2;
+  private static final Set<String> SPLIT_METHODS =
+      Set.of("shard.split", "shard.receiveSplit", "shard.appendCommand");
   private static final String INTERRUPTED_TABLE = "interrupted";
 
   private final Simulation simulation;
@@ -122,6 +126,10 @@ public final class RecoveryScenario {
     List<Integer> lostNodes = nodes.subList(0, 2);
     cluster.awaitReady();
     simulation.runFor(Duration.ofSeconds(1));
+    SortedMap<String, TableModel> modelsAtStop = copyModels();
+    if (!hasSplit && random.nextInt(3) == 0) {
+      runSplitPartially(survivor);
+    }
     cluster.getProcess(survivor).losePower();
     events.add("node %d stops".formatted(survivor));
     runSteps(/* areAllNodesUp= */ false);
@@ -140,7 +148,7 @@ public final class RecoveryScenario {
       var _ = TableModel.readTable(client.openTable(INTERRUPTED_TABLE));
       client.getAdminClient().dropTable(INTERRUPTED_TABLE);
     }
-    adoptRecoveredTables(plan);
+    adoptRecoveredTables(plan, modelsAtStop);
 
     for (int node : lostNodes) {
       cluster.replaceDisk(node, simulation.createDisk());
@@ -189,7 +197,8 @@ public final class RecoveryScenario {
     for (int count = 1 + random.nextInt(MAX_STEP_COUNT); count > 0; count--) {
       int choice = random.nextInt(12);
       if (choice == 0 && areAllNodesUp && !hasSplit) {
-        splitShards();
+        startSplit("SPLIT");
+        awaitBalance();
       } else if (choice <= 1 && !modelsByBackupId.isEmpty()) {
         runBesideFault(this::restoreTable, areAllNodesUp);
       } else if (choice <= 3) {
@@ -221,8 +230,36 @@ public final class RecoveryScenario {
     cluster.awaitReady();
   }
 
-  private void splitShards() {
-    recordEvent("SPLIT");
+  /** Returns at a random request of a split, which commits without {@code survivor} if it can. */
+  private void runSplitPartially(int survivor) {
+    if (random.nextBoolean()) {
+      // The loss of a leader would start another attempt, which waits for all replicas.
+      var _ =
+          client
+              .getEnvironment()
+              .scheduler()
+              .await(
+                  new MembershipClient(client.getControllerClient())
+                      .startMaintenance(List.of(survivor), Duration.ofSeconds(15)));
+      simulation.runFor(Duration.ofSeconds(7));
+    }
+    var remainingCount = new AtomicInteger(1 + random.nextInt(24 * cluster.getNodeCount()));
+    simulation
+        .getNetwork()
+        .setRequestListener(method -> {
+          if (SPLIT_METHODS.contains(method)) {
+            remainingCount.decrementAndGet();
+          }
+        });
+    startSplit("interrupted SPLIT");
+    long deadlineNanos = simulation.getNanoTime() + Duration.ofSeconds(10).toNanos();
+    simulation.runUntil(
+        () -> remainingCount.get() <= 0 || simulation.getNanoTime() > deadlineNanos,
+        COMPLETION_TIMEOUT);
+  }
+
+  private void startSplit(String eventName) {
+    recordEvent(eventName);
     hasSplit = true;
     int shardCount = 2 * cluster.getShardMap().getShardCount();
     var _ =
@@ -230,7 +267,11 @@ public final class RecoveryScenario {
             .getEnvironment()
             .scheduler()
             .await(new MembershipClient(client.getControllerClient()).splitShards(shardCount));
-    awaitBalance();
+  }
+
+  private SortedMap<String, TableModel> copyModels() {
+    return new TreeMap<>(
+        Maps.transformValues(changes.getModels(), model -> model.withTableId(model.tableId())));
   }
 
   private void awaitBalance() {
@@ -251,9 +292,7 @@ public final class RecoveryScenario {
     var options = BackupOptions.newBuilder().setKeepCount(KEEP_COUNT).build();
     String id =
         client.getBackupClient().createBackup(location, options, _ -> {}).getSummary().getId();
-    modelsByBackupId.put(
-        id,
-        new TreeMap<>(Maps.transformValues(changes.getModels(), model -> model.withTableId(0))));
+    modelsByBackupId.put(id, copyModels());
     try (var repository = new BackupRepository(location)) {
       List<BackupSummary> listed = repository.verifyBackups(_ -> {});
       listed.forEach(backup -> checkEqual("problem of " + backup.getId(), "", backup.getProblem()));
@@ -281,7 +320,7 @@ public final class RecoveryScenario {
   }
 
   /** Checks what the recovery has kept, and continues with that as the model. */
-  private void adoptRecoveredTables(RecoveryPlan plan) {
+  private void adoptRecoveredTables(RecoveryPlan plan, Map<String, TableModel> modelsAtStop) {
     boolean isCatalogAtRisk = plan.listGroupsAtRisk().contains(ShardMap.CONTROLLER_GROUP);
     SortedMap<String, TableModel> expectedModels = new TreeMap<>(changes.getModels());
     changes.getModels().clear();
@@ -296,6 +335,13 @@ public final class RecoveryScenario {
         checkEqual("columns", expected.columns(), actual.columns());
         checkRecoveredRows(table, expected, actual, plan);
       }
+      TableModel modelAtStop = modelsAtStop.get(descriptor.getName());
+      if (expected != null && modelAtStop != null) {
+        Maps.difference(modelAtStop.rowsByKey(), expected.rowsByKey())
+            .entriesInCommon()
+            .forEach(
+                (key, row) -> checkEqual("unchanged row " + key, row, actual.rowsByKey().get(key)));
+      }
     }
     if (!isCatalogAtRisk || hasIntactShard(plan, 2 * cluster.getNodeCount())) {
       checkEqual("missing tables", Set.of(), expectedModels.keySet());
@@ -309,15 +355,9 @@ public final class RecoveryScenario {
 
   private void checkRecoveredRows(
       Table table, TableModel expected, TableModel actual, RecoveryPlan plan) {
-    // A restored table may have been split while the survivor was down.
-    boolean mayHaveMissedSplit = hasSplit && table.getDescriptor().getName().startsWith("copy");
     for (String key : Sets.union(expected.rowsByKey().keySet(), actual.rowsByKey().keySet())) {
-      checkState(
-          plan.listGroupsAtRisk().contains(ShardMap.CONTROLLER_GROUP)
-              || !changes.isPurged(actual.tableId(), key),
-          "the purged row %s is back",
-          key);
-      if (!plan.listGroupsAtRisk().contains(table.getShard(Key.of(key))) && !mayHaveMissedSplit) {
+      checkState(!changes.isPurged(actual.tableId(), key), "the purged row %s is back", key);
+      if (!plan.listGroupsAtRisk().contains(table.getShard(Key.of(key)))) {
         checkEqual("row " + key, expected.rowsByKey().get(key), actual.rowsByKey().get(key));
       }
     }

@@ -26,8 +26,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +105,9 @@ class MissedChangeRecoveryTest {
         .isNotEmpty()
         .allMatch(key -> table.get(key).isPresent());
     assertThat(fixture.admin.listTables()).hasSize(1);
+    assertThat(fixture.client.getRecoveryClient().listAdoptedTables()).containsExactly(TABLE);
+    fixture.admin.setRules(TABLE, "zip -> city");
+    assertThat(fixture.client.getRecoveryClient().listAdoptedTables()).isEmpty();
   }
 
   @Test
@@ -117,16 +124,14 @@ class MissedChangeRecoveryTest {
     assertThat(fixture.admin.findTable("orders")).isPresent();
   }
 
-  /** The key of such a purge is on no survivor. */
   @Test
   void purgeThatTheControllerHasMissedStaysInEffect() {
     List<Key> keys = IntStream.range(0, 12).mapToObj(row -> Key.of(Integer.toString(row))).toList();
 
     recoverController(() -> keys.forEach(key -> fixture.admin.purgeRow(TABLE, key.values())));
 
-    long rowCount = fixture.client.openTable(TABLE).count(Filter.ALL);
-    ExpectedFailure.expectFailure(
-        "rows", () -> assertThat(rowCount).as("rows").isEqualTo(ROW_COUNT - keys.size()));
+    assertThat(fixture.client.openTable(TABLE).count(Filter.ALL))
+        .isEqualTo(ROW_COUNT - keys.size());
   }
 
   @Test
@@ -230,8 +235,40 @@ class MissedChangeRecoveryTest {
           }
         };
 
+    SortedMap<String, Boolean> areFoundByCity = new TreeMap<>();
+    IntFunction<Runnable> checks =
+        row ->
+            () -> {
+              while (true) {
+                try {
+                  String city =
+                      reader.get(Key.of(Integer.toString(row))).orElseThrow().getText("city");
+                  areFoundByCity.merge(
+                      city, !findRows(reader, city).isEmpty(), Boolean::logicalAnd);
+                } catch (FdRepairException _) {
+                  // A promoted shard refuses clients at first.
+                }
+                process.getScheduler().sleep(Duration.ofMillis(200));
+              }
+            };
+    var random = new Random(1);
+
     recoverShards(() -> {
       writeCities(table, "new");
+      fixture.runOnNextRequest(
+          "recovery.declareLost",
+          () -> {
+            IntStream.range(0, ROW_COUNT)
+                .forEach(
+                    row -> process.getScheduler().startDetachedTask("check", checks.apply(row)));
+            // The markers of the RECOVER reach the shards at different times.
+            fixture
+                .simulation
+                .getNetwork()
+                .setRequestDelays(method ->
+                    Duration.ofMillis(
+                        method.equals("shard.appendCommand") ? random.nextInt(2_500) : 0));
+          });
       IntStream.range(0, 4)
           .forEach(_ -> process.getScheduler().startDetachedTask("lookups", lookups));
       fixture.simulation.runFor(Duration.ofSeconds(3));
@@ -240,6 +277,9 @@ class MissedChangeRecoveryTest {
     assertThat(table.scan(Scan.ALL).toList())
         .anyMatch(row -> row.getText("city").startsWith("old"))
         .allMatch(row -> findRows(table, row.getText("city")).size() == 1);
+    assertThat(areFoundByCity)
+        .doesNotContainValue(false)
+        .anySatisfy((city, _) -> assertThat(city).startsWith("old"));
   }
 
   @Test

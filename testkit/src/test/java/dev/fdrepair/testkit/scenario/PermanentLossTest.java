@@ -18,7 +18,6 @@ import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
-import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
@@ -291,27 +290,6 @@ class PermanentLossTest {
   }
 
   @Test
-  void survivorThatHasMissedASplitServesNoRowOfAnotherShard() {
-    try (var fixture = createCluster(5)) {
-      fixture.runOnNextRequest("shard.split", () -> fixture.cluster.getProcess(2).losePower());
-      fixture.startSplit(20);
-      while (fixture.admin.getTable(TABLE).getShardCount() != 20) {
-        fixture.simulation.runFor(Duration.ofSeconds(1));
-      }
-      List.of(3, 4).forEach(node -> fixture.cluster.getProcess(node).losePower());
-      fixture.cluster.startNode(2);
-
-      recoverFromSilentNodes(fixture);
-
-      Table table = fixture.client.openTable(TABLE);
-      assertThat(table.scan(Scan.ALL).toList())
-          .hasSizeBetween(1, ROW_COUNT - 1)
-          .doesNotHaveDuplicates()
-          .allMatch(row -> table.get(Key.of(row.getText("id"))).isPresent());
-    }
-  }
-
-  @Test
   void shardWithoutAnySurvivorContinuesEmpty() {
     try (var fixture = createCluster(9)) {
       int shard = 6;
@@ -421,7 +399,7 @@ class PermanentLossTest {
   /** One node stops at a random step of a split, and the others may complete it before the loss. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void survivorThatHasMissedASplitServesNoRowOfAnotherShard(int seed) {
+  void survivorThatHasMissedASplitKeepsAllRows(int seed) {
     var random = new Random(seed);
     int nodeCount = 3 + 2 * random.nextInt(2);
     List<Integer> nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
@@ -442,13 +420,9 @@ class PermanentLossTest {
       nodes.subList(0, 2).forEach(node -> fixture.cluster.getProcess(node).losePower());
       fixture.cluster.startNode(nodes.getLast());
 
-      RecoveryPlan plan = recoverFromSilentNodes(fixture);
+      recoverFromSilentNodes(fixture);
 
-      if (!fixture.client.getRecoveryClient().listUnrecoveredTables().isEmpty()) {
-        assertThat(plan.listGroupsAtRisk()).contains(ShardMap.CONTROLLER_GROUP);
-        fixture.admin.dropTable(TABLE);
-      }
-      fixture.loadDirtyTable(GROUP_COUNT);
+      assertThat(fixture.client.getRecoveryClient().listUnrecoveredTables()).isEmpty();
       assertUsable(fixture);
     }
   }

@@ -23,16 +23,15 @@ import org.junit.jupiter.api.Test;
 
 /** Known issues, in which the survivors lack the evidence or the data for a right result. */
 class RecoveryLimitTest {
+  /** The only survivor of three nodes has seen no trace of the purge. */
   @Test
-  void shardThatHasMissedASplitKeepsItsRows() {
-    try (var fixture = new ClusterFixture(1, 5)) {
-      fixture.loadDirtyTable(20);
-      fixture.runOnNextRequest("shard.split", () -> fixture.cluster.getProcess(2).losePower());
-      fixture.startSplit(20);
-      while (fixture.admin.getTable(TABLE).getShardCount() != 20) {
-        fixture.simulation.runFor(Duration.ofSeconds(1));
-      }
-      List.of(3, 4).forEach(node -> fixture.cluster.getProcess(node).losePower());
+  void purgeThatEverySurvivorHasMissedStaysInEffect() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(2);
+      fixture.simulation.runFor(Duration.ofSeconds(2));
+      fixture.cluster.getProcess(2).losePower();
+      fixture.admin.purgeRow(TABLE, Key.of("1").values());
+      List.of(0, 1).forEach(node -> fixture.cluster.getProcess(node).losePower());
       fixture.cluster.startNode(2);
       RecoveryClient recovery = fixture.client.getRecoveryClient();
 
@@ -40,7 +39,7 @@ class RecoveryLimitTest {
           .isEmpty();
 
       long rowCount = fixture.client.openTable(TABLE).count(Filter.ALL);
-      ExpectedFailure.expectFailure("rows", () -> assertThat(rowCount).as("rows").isEqualTo(100));
+      ExpectedFailure.expectFailure("rows", () -> assertThat(rowCount).as("rows").isEqualTo(9));
     }
   }
 

@@ -78,6 +78,15 @@ final class MembershipReconciler {
         && node.state().votingMembers().containsAll(placed);
   }
 
+  /** Returns the nodes of the voters and placed replicas whose logs end before {@code position}. */
+  List<Integer> listLaggingNodes(long position) {
+    return Stream.concat(getPlacedMembers().stream(), node.state().votingMembers().stream())
+        .filter(member -> !isLocalOr(member, follower -> follower.matchIndex() >= position))
+        .map(member -> Endpoint.getReplica(member).node())
+        .distinct()
+        .toList();
+  }
+
   void recordDiskState(int nodeId, boolean isImpaired, long freeBytes) {
     if (isImpaired) {
       freeBytesByImpairedNode.put(nodeId, freeBytes);

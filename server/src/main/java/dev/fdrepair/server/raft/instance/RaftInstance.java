@@ -60,6 +60,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** The other replicas wait this long after their start, so that the preferred leader wins. */
   private static final Duration CAMPAIGN_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration REPLICA_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration HANDOVER_INTERVAL = Duration.ofMillis(20);
 
   /** Periodic reports are unused, and cannot be turned off. */
@@ -296,6 +297,35 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** Thread-safe. */
   public void updateFollowers() {
     executor.submit(throttle::updateFollowers);
+  }
+
+  /** See {@code RaftGroup.awaitAllReplicas}. Thread-safe. */
+  public CompletableFuture<List<Integer>> awaitAllReplicas(Duration timeout) {
+    var result = new CompletableFuture<List<Integer>>();
+    updateFollowers();
+    parts
+        .context()
+        .executor()
+        .execute(() -> pollReplicas(node.state().commitIndex(), timeout, result));
+    return result;
+  }
+
+  private void pollReplicas(
+      long position, Duration timeout, CompletableFuture<List<Integer>> result) {
+    if (executor.isStopped() || node.state().leaderState() == null) {
+      result.completeExceptionally(parts.context().createNotLeaderError());
+      return;
+    }
+    List<Integer> laggingNodes = reconciler.listLaggingNodes(position);
+    if (laggingNodes.isEmpty() || !timeout.isPositive()) {
+      result.complete(laggingNodes);
+    } else {
+      parts
+          .context()
+          .schedule(
+              REPLICA_POLL_INTERVAL,
+              () -> pollReplicas(position, timeout.minus(REPLICA_POLL_INTERVAL), result));
+    }
   }
 
   /** Whether this replica has not seen, and so has not voted in, a later term. Thread-safe. */

@@ -20,6 +20,7 @@ import dev.fdrepair.server.raft.instance.Proposal;
 import dev.fdrepair.server.raft.instance.RaftInstance;
 import dev.fdrepair.server.raft.log.Command;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -185,6 +186,13 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
   @Override
   public void updateFollowers() {
     lifecycle.findInstance().ifPresent(RaftInstance::updateFollowers);
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> awaitAllReplicas(Duration timeout) {
+    return readLinearizably(lifecycle::findInstance)
+        .thenCompose(instance ->
+            instance.orElseThrow(context::createNotLeaderError).awaitAllReplicas(timeout));
   }
 
   @Override

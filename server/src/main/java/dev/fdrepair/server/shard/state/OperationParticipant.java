@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import com.google.common.collect.Streams;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
@@ -23,7 +24,6 @@ import dev.fdrepair.storage.TableStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * One shard's side of the two-phase commit of one table's operations. The transitions are:
@@ -35,7 +35,8 @@ import java.util.stream.Stream;
  * PREPARED          --stage---> PREPARED   only the patch of a later attempt
  * OPEN or PREPARED  --finish--> FINISHED
  * PREPARED          --begin---> OPEN       only a later attempt of a split
- * OPEN or PREPARED  --split---> PREPARED   stages the table that a split commits
+ * OPEN or PREPARED  --split---> PREPARED   stages the table that a split commits; a provisional
+ *                                          one leaves the phase as it is
  * </pre>
  *
  * <p>Every step is idempotent. Steps of a finished operation or of an earlier attempt are fenced,
@@ -131,8 +132,10 @@ public final class OperationParticipant {
 
   /** Returns the files that the open operation has staged, and that the store lacks. */
   List<String> listStagedFiles() {
-    return Stream.concat(
-            findDryRunReplacement().stream(), latest.getSplit().getFilesList().stream())
+    return Streams.concat(
+            findDryRunReplacement().stream(),
+            latest.getSplit().getFilesList().stream(),
+            latest.getProvisionalSplit().getFilesList().stream())
         .toList();
   }
 
@@ -331,6 +334,13 @@ public final class OperationParticipant {
     if (!replacesStore(operation)) {
       return reject(ErrorCode.INVALID_INPUT, operation, "is not a split");
     }
+    if (split.getIsProvisional()) {
+      if (!isCurrent(operation)) {
+        return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
+      }
+      latest = latest.toBuilder().setProvisionalSplit(split).build();
+      return CommandResult.ACCEPTED;
+    }
     CommandResult result = prepareOperation(operation, position);
     if (!(result instanceof Rejected)) {
       latest = latest.toBuilder().setSplit(split).setStagedAttempt(operation.getAttempt()).build();
@@ -427,6 +437,7 @@ public final class OperationParticipant {
             .setOperation(operation)
             .setPhase(Phase.FINISHED)
             .clearSplit()
+            .clearProvisionalSplit()
             .clearStagedMemberIds();
     if (isCommitted) {
       finished.clearCommittedColumnCount();

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.proto.GlobalIndexKey;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -9,7 +10,9 @@ import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.handler.RecentPurges;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.PurgeRecord;
 import dev.fdrepair.server.shard.proto.StoredRetention;
 import dev.fdrepair.storage.TableStore;
 import java.util.List;
@@ -36,6 +39,7 @@ public final class RetainedOperations {
   private final Map<Long, Long> startTimesByOperationId;
   private long sequence;
   private volatile long purgeOperationId;
+  private List<PurgeRecord> recentPurges;
   private volatile List<GlobalIndexKey> globalIndexes;
 
   /** Other shards may use a dropped index until the version ends. */
@@ -48,6 +52,7 @@ public final class RetainedOperations {
     this.replacementVersions = new TreeMap<>(stored.getReplacementVersionsMap());
     this.sequence = stored.getSequence();
     this.purgeOperationId = stored.getPurgeOperationId();
+    this.recentPurges = stored.getRecentPurgesList();
     this.globalIndexes = stored.getGlobalIndexesList();
     this.announcedIndexes = stored.getAnnouncedIndexesList();
     this.startTimesByVersion = new ConcurrentSkipListMap<>(stored.getStartTimesByVersionMap());
@@ -95,6 +100,18 @@ public final class RetainedOperations {
   /** Returns the last committed purge, or 0. Thread-safe. */
   public long getPurgeOperationId() {
     return purgeOperationId;
+  }
+
+  /** Returns the latest purges of the table's rows on any shard, in order. */
+  public List<PurgeRecord> getRecentPurges() {
+    return recentPurges;
+  }
+
+  void recordPurge(long operationId, List<ByteString> key) {
+    recentPurges =
+        RecentPurges.appendPurge(
+            recentPurges,
+            PurgeRecord.newBuilder().setOperationId(operationId).addAllKey(key).build());
   }
 
   /** Returns the global indexes. Thread-safe. */
@@ -171,6 +188,7 @@ public final class RetainedOperations {
     return StoredRetention.newBuilder()
         .setSequence(sequence)
         .setPurgeOperationId(purgeOperationId)
+        .addAllRecentPurges(recentPurges)
         .addAllGlobalIndexes(globalIndexes)
         .addAllAnnouncedIndexes(announcedIndexes)
         .putAllReplacementVersions(replacementVersions)

@@ -23,6 +23,7 @@ import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
+import dev.fdrepair.server.shard.proto.SplitCut;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.shard.proto.TableCut;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
@@ -134,7 +135,7 @@ final class ShardState implements AutoCloseable {
         yield CommandResult.ACCEPTED;
       }
       case OPERATION -> {
-        CommandResult result = applyOperationStep(position, command.getOperation());
+        CommandResult result = applyOperationStep(position, command.getOperation(), version);
         yield command.getOperation().getFinish().getPrecedesRecovery()
             ? CommandResult.ACCEPTED
             : result;
@@ -275,7 +276,8 @@ final class ShardState implements AutoCloseable {
     tables.values().forEach(table -> table.store().close());
   }
 
-  private CommandResult applyOperationStep(long position, OperationCommand command) {
+  private CommandResult applyOperationStep(
+      long position, OperationCommand command, ClusterVersion version) {
     long tableId = command.getOperation().getTableId();
     if (isTableRemoval(command)) {
       dropTable(tableId);
@@ -291,7 +293,7 @@ final class ShardState implements AutoCloseable {
     if (shardCountOrder < 0) {
       return new Rejected(
           ErrorCode.FAILED_PRECONDITION, "the controller has lost a split of the table");
-    } else if (shardCountOrder > 0) {
+    } else if (shardCountOrder > 0 && !version.hasProvisionalSplits()) {
       // This shard has missed a split, so its rows belong to other shards.
       removeTable(tableId);
     }
@@ -323,6 +325,7 @@ final class ShardState implements AutoCloseable {
     Schema committedSchema = table.getCommittedSchema();
     CommandResult result = table.participant().applyStep(command, position);
     if (command.hasBegin() && !(result instanceof Rejected)) {
+      splitCuts.releaseCutBefore(tableId, command.getOperation().getOperationId());
       adoptSchema(table, command, committedSchema, wasOpen);
     }
     if (wasOpen && !(result instanceof Rejected)) {
@@ -386,7 +389,14 @@ final class ShardState implements AutoCloseable {
     ShardTable table =
         oldTable.reopenWithSplit(
             cut.getTable(), command.getFinish().getDecision().getTableVersion());
-    List<ByteString> deletedKey = oldTable.participant().getLatest().getSplit().getDeletedKeyList();
+    SplitCut split = oldTable.participant().getLatest().getSplit();
+    if (split.getPurgedKeyCount() > 0) {
+      table
+          .participant()
+          .getRetained()
+          .recordPurge(command.getOperation().getOperationId(), split.getPurgedKeyList());
+    }
+    List<ByteString> deletedKey = split.getDeletedKeyList();
     if (!deletedKey.isEmpty()) {
       // The new files lack the row, so this only records the change.
       table
@@ -409,19 +419,19 @@ final class ShardState implements AutoCloseable {
 
   /**
    * The rows of a survivor that has missed a split are now those of other shards. It keeps only
-   * what it has staged.
+   * what it has staged, finally or provisionally.
    */
   private ShardTable dropRowsOfOtherShards(
       ShardTable oldTable, OperationCommand begin, long position) {
     long tableId = begin.getOperation().getTableId();
     OperationProgress latest = oldTable.participant().getLatest();
+    SplitCut split = latest.hasSplit() ? latest.getSplit() : latest.getProvisionalSplit();
     ShardTable table;
-    if (latest.hasSplit()
+    if (split.hasCut()
         && latest.getOperation().getNewShardCount() == begin.getOperation().getShardCount()) {
       table =
-          oldTable.reopenWithSplit(
-              latest.getSplit().getCut().getTable(), oldTable.store().getVersion() + 1);
-      continueAfter(latest.getSplit().getCut(), position);
+          oldTable.reopenWithSplit(split.getCut().getTable(), oldTable.store().getVersion() + 1);
+      continueAfter(split.getCut(), position);
     } else {
       table =
           tableOpener.apply(
@@ -429,6 +439,7 @@ final class ShardState implements AutoCloseable {
     }
     tables.put(tableId, table);
     oldTable.store().close();
+    oldTable.participant().endPause();
     return table;
   }
 
