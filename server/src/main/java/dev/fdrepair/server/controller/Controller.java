@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -171,9 +173,7 @@ public final class Controller {
   /** {@code files} are the fsynced local files that the command adds to the catalog. */
   public CompletableFuture<Catalog> executeCommand(
       CatalogCommand.Builder command, List<String> files) {
-    command
-        .setFormatVersion(getShardMap().getClusterVersion().getNumber())
-        .setTimeMillis(scheduler.getCurrentTimeMillis());
+    setVersionAndTime(command);
     if (command.hasDecide()) {
       command.getDecideBuilder().setLogicalTime(reserveTimes(command.getDecide().getOperationId()));
       PassRecordLimits limits =
@@ -208,30 +208,71 @@ public final class Controller {
 
   /** Returns the command with which the log of a promoted replica continues. */
   public ByteString encodePromotionCommand(ShardMapChanges newestMap) {
-    return CatalogCommand.newBuilder()
-        .setFormatVersion(getShardMap().getClusterVersion().getNumber())
-        .setTimeMillis(scheduler.getCurrentTimeMillis())
+    return setVersionAndTime(CatalogCommand.newBuilder())
         .setResumeAfterPromotion(newestMap)
         .build()
         .toByteString();
   }
 
-  /** Like {@link #executeCommand}, but first waits briefly for the lock of {@code table}. */
+  /**
+   * Like {@link #executeCommand}, but first waits briefly for the lock of {@code table}. A retry of
+   * the command keeps its position in the queue. Waiting writes nothing to the log.
+   */
   public CompletableFuture<Catalog> executeWhenUnlocked(
       String table, CatalogCommand.Builder command) {
-    Leadership current = getLeadership();
-    if (getLocalCatalog().isLocked(table)) {
-      current.getLockWaiters().recordWaiter(table);
+    LockWaiters waiters = getLeadership().getLockWaiters();
+    long requestId = LockWaiters.getRequestId(command);
+    waiters.recordWaiter(table, requestId);
+    Predicate<Catalog> isAdmitted =
+        catalog ->
+            catalog.isLocked(table)
+                ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
+                : waiters.isNext(table, requestId);
+    return awaitCatalog(isAdmitted, LONG_POLL_TIMEOUT)
+        .thenCompose(catalog -> {
+          Optional<FdRepairException> refusal = findLockRefusal(catalog, command);
+          boolean isLocked = catalog.isLocked(table);
+          if (refusal.isEmpty() && (isLocked || isAdmitted.test(catalog))) {
+            return executeCommand(command)
+                .whenComplete((_, _) -> waiters.removeWaiter(table, requestId));
+          }
+          Duration delay = Duration.ZERO;
+          if (refusal.isPresent() && !isLocked) {
+            // The request waits for a recovery or another table, and must not delay a drop.
+            waiters.removeWaiter(table, requestId);
+            delay = LONG_POLL_TIMEOUT;
+          }
+          // The read fails on a deposed leader, whose catalog would stay locked.
+          return awaitCatalog(_ -> false, delay)
+              .thenCompose(_ -> readCatalog())
+              .thenCompose(_ ->
+                  CompletableFuture.failedFuture(refusal.orElseGet(() -> createQueueError(table))));
+        });
+  }
+
+  /** Applies {@code command} to a copy, because a repeated request succeeds despite the lock. */
+  private Optional<FdRepairException> findLockRefusal(
+      Catalog catalog, CatalogCommand.Builder command) {
+    long position = catalog.state().getPosition() - catalog.state().getPositionOffset() + 1;
+    try {
+      var _ = catalog.applyCommand(position, setVersionAndTime(command).build());
+      return Optional.empty();
+    } catch (FdRepairException rejection) {
+      return Optional.of(rejection).filter(_ -> rejection.getCode() == ErrorCode.TABLE_LOCKED);
     }
-    LockWaiters waiters = current.getLockWaiters();
-    return awaitCatalog(
-            catalog ->
-                catalog.isLocked(table)
-                    ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
-                    : waiters.tryBeginProposal(table, catalog.state().getPosition()),
-            LONG_POLL_TIMEOUT)
-        .thenCompose(_ -> executeCommand(command))
-        .whenComplete((_, _) -> waiters.endProposal(table));
+  }
+
+  private static FdRepairException createQueueError(String table) {
+    return new FdRepairException(
+        ErrorCode.TABLE_LOCKED,
+        "table \"%s\" is locked for a request that has waited longer".formatted(table));
+  }
+
+  @CanIgnoreReturnValue
+  private CatalogCommand.Builder setVersionAndTime(CatalogCommand.Builder command) {
+    return command
+        .setFormatVersion(getShardMap().getClusterVersion().getNumber())
+        .setTimeMillis(scheduler.getCurrentTimeMillis());
   }
 
   private StateMachine<ControllerStateMachine.Result> createStateMachine(

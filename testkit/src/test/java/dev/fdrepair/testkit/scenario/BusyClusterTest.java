@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +22,7 @@ class BusyClusterTest {
       long nextId = fixture.passes.repairTable(TABLE, REPAIR).getOperationId();
 
       // An operation's id is a position in that log, where a pass and a load need 16 entries.
-      expectFailure("entries", () -> assertThat(nextId - firstId).as("entries").isLessThan(20));
+      assertThat(nextId - firstId).as("entries").isLessThan(20);
     }
   }
 
