@@ -37,6 +37,12 @@ public interface Transport extends AutoCloseable {
   boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period);
 
   /**
+   * Whether this node has recently handled even interactive messages late. Its own silence, and one
+   * that it observes, is then weak evidence of a failure.
+   */
+  boolean isOverloaded();
+
+  /**
    * Sets the listener that receives a node's id when an established connection to that node closes.
    * It runs on a network thread, and must not block.
    */

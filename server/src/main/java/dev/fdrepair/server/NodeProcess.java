@@ -158,7 +158,7 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(node::close);
 
     identity.setControllerClient(node.getControllerClient());
-    transport.startStallLog(environment.scheduler());
+    transport.startStallMonitors(environment.scheduler());
     node.startDiskProbe();
     node.warmUpReads();
     Credentials credentials = transport.getCredentials();

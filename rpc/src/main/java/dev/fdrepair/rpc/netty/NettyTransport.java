@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.netty;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -61,6 +62,7 @@ public final class NettyTransport implements Transport {
   private final NodeAddresses addresses;
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final AtomicInteger callCount = new AtomicInteger();
+  private volatile List<StallMonitor> interactiveMonitors = List.of();
   private volatile IntConsumer disconnectionListener = _ -> {};
 
   private record LocalNode(int nodeId, Dispatcher dispatcher) {}
@@ -120,13 +122,29 @@ public final class NettyTransport implements Transport {
     return credentials;
   }
 
-  /** Logs each time that a network thread is late, until {@code scheduler} is closed. */
-  public void startStallLog(Scheduler scheduler) {
-    for (TrafficClass trafficClass : List.of(TrafficClass.INTERACTIVE, TrafficClass.BULK)) {
-      resources
-          .getGroup(trafficClass)
-          .forEach(loop -> new StallLogger(scheduler, loop, this::getConnectionCount).start());
+  /** Measures the delays of the network threads, until {@code scheduler} is closed. */
+  public void startStallMonitors(Scheduler scheduler) {
+    interactiveMonitors = startStallMonitors(scheduler, TrafficClass.INTERACTIVE);
+    var _ = startStallMonitors(scheduler, TrafficClass.BULK);
+  }
+
+  private List<StallMonitor> startStallMonitors(Scheduler scheduler, TrafficClass trafficClass) {
+    List<StallMonitor> monitors =
+        Streams.stream(resources.getGroup(trafficClass))
+            .map(loop -> new StallMonitor(scheduler, loop, this::getConnectionCount))
+            .toList();
+    monitors.forEach(StallMonitor::start);
+    return monitors;
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    for (StallMonitor monitor : interactiveMonitors) {
+      if (monitor.isOverloaded()) {
+        return true;
+      }
     }
+    return false;
   }
 
   @Override

@@ -17,6 +17,9 @@ final class NodeAddresses {
   /** The addresses whose last connection ended before its handshake was complete. */
   private final Set<NodeAddress> unreachableAddresses = ConcurrentHashMap.newKeySet();
 
+  /** Each handshake has the hash of every node. */
+  private final Map<NodeAddress, Integer> hashesByAddress = new ConcurrentHashMap<>();
+
   NodeAddresses(ClusterConfig config) {
     this.config = config;
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
@@ -61,7 +64,7 @@ final class NodeAddresses {
           nodeId != targetNodeId && unreachableAddresses.contains(current)
               ? node.address()
               : current;
-      list.addAddressHashes(address.computeHash());
+      list.addAddressHashes(hashesByAddress.computeIfAbsent(address, NodeAddress::computeHash));
       if (node.replacementCount() > 0 || !address.equals(node.address())) {
         list.addMovedNodeIds(nodeId);
       }

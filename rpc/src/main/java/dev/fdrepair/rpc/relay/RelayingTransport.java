@@ -97,6 +97,11 @@ public final class RelayingTransport implements Transport {
   }
 
   @Override
+  public boolean isOverloaded() {
+    return directTransport.isOverloaded();
+  }
+
+  @Override
   public void setAddress(int nodeId, NodeAddress address) {
     directTransport.setAddress(nodeId, address);
   }

@@ -81,6 +81,17 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
         && checkpointBytes - catalog.state().getSerializedSize() > MIN_OBSOLETE_BYTES;
   }
 
+  /** A new leader would have to connect to every node, and to find each operation's state. */
+  @Override
+  public boolean isBusy() {
+    return !catalog.listOpenOperations().isEmpty();
+  }
+
+  @Override
+  public boolean pacesRequests() {
+    return false;
+  }
+
   @Override
   public long getPurgePosition() {
     return purgePosition;

@@ -155,7 +155,7 @@ public final class JobCoordinator {
             () ->
                 attempt
                     .cancellation()
-                    .await(findAnyWorker(attempt.getJobId()))
+                    .await(findAnyWorker(attempt.getJobId(), DESCRIBE_TIMEOUT))
                     .map(request -> adoptWorkers(type, request, attempt)));
     if (result.isPresent()) {
       return result.get();
@@ -277,7 +277,7 @@ public final class JobCoordinator {
   }
 
   /** Yields the start request of the first node that still has a worker of the job. */
-  private CompletableFuture<Optional<StartJobRequest>> findAnyWorker(long jobId) {
+  private CompletableFuture<Optional<StartJobRequest>> findAnyWorker(long jobId, Duration timeout) {
     JobId job = JobId.newBuilder().setId(jobId).build();
     ShardMap shardMap = shardMaps.get();
     List<CompletableFuture<StartJobRequest>> calls =
@@ -288,9 +288,23 @@ public final class JobCoordinator {
             .flatMap(shard -> shardMap.getReplicas(shard).stream())
             .distinct()
             .limit(MAX_DESCRIBE_CALLS)
-            .map(node -> transport.call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT))
+            .map(node -> transport.call(node, JobMethods.DESCRIBE, job, timeout))
             .toList();
-    return Futures.findFirstResult(calls);
+    return Futures.findFirstResult(calls)
+        .thenCompose(request -> {
+          // The first calls of a new leader wait for its handshakes with all nodes.
+          boolean isLate =
+              2 * calls.stream().filter(JobCoordinator::hasTimedOut).count() > calls.size();
+          Duration nextTimeout = timeout.multipliedBy(2);
+          return request.isEmpty() && isLate && nextTimeout.compareTo(ClusterDelays.MAX_TIMEOUT) < 0
+              ? findAnyWorker(jobId, nextTimeout)
+              : CompletableFuture.completedFuture(request);
+        });
+  }
+
+  private static boolean hasTimedOut(CompletableFuture<?> call) {
+    return call.state() == Future.State.FAILED
+        && FdRepairException.from(call.exceptionNow()).getCode() == ErrorCode.TIMEOUT;
   }
 
   private JobMonitor createMonitor(

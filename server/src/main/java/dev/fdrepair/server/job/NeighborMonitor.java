@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,10 @@ final class NeighborMonitor {
   private volatile int coordinatorNode;
   private volatile boolean isStopped;
 
-  private record Neighbor(UnreachableHost report, AtomicInteger unansweredProbeCount) {}
+  private record Neighbor(
+      UnreachableHost report,
+      AtomicInteger unansweredProbeCount,
+      AtomicBoolean hasHostProbeFailed) {}
 
   NeighborMonitor(Scheduler scheduler, Transport transport, StartJobRequest job, int localNode) {
     this.scheduler = scheduler;
@@ -81,8 +85,9 @@ final class NeighborMonitor {
         .map(index -> Math.floorMod(index, nodes.size()))
         .filter(index -> index != workerIndex)
         .distinct()
-        .mapToObj(
-            index -> new Neighbor(report.setNode(nodes.get(index)).build(), new AtomicInteger()))
+        .mapToObj(index ->
+            new Neighbor(
+                report.setNode(nodes.get(index)).build(), new AtomicInteger(), new AtomicBoolean()))
         .toList();
   }
 
@@ -105,11 +110,15 @@ final class NeighborMonitor {
     coordinatorNode = nodeId;
   }
 
-  /** Counts probes instead of time, so that a pause of this node causes no report. */
+  /**
+   * Counts probes instead of time, so that a pause of this node causes no report. An overloaded
+   * node may not have read the answers yet, so it needs a probe that has failed.
+   */
   private void probeNeighbor(Neighbor neighbor) {
     UnreachableHost report = neighbor.report();
     int unansweredCount = neighbor.unansweredProbeCount().getAndIncrement();
-    if (unansweredCount >= MAX_UNANSWERED_PROBES) {
+    if (unansweredCount >= MAX_UNANSWERED_PROBES
+        && (neighbor.hasHostProbeFailed().get() || !transport.isOverloaded())) {
       transport.send(coordinatorNode, JobMethods.REPORT_UNREACHABLE, report);
     }
     // A call costs both ends less than a new connection, and can use a relay.
@@ -117,7 +126,11 @@ final class NeighborMonitor {
         neighbor,
         transport.call(report.getNode(), PING, Empty.getDefaultInstance(), PROBE_TIMEOUT));
     if (unansweredCount > 0) {
-      resetCountOnSuccess(neighbor, transport.probeHost(report.getNode(), PROBE_TIMEOUT));
+      resetCountOnSuccess(
+          neighbor,
+          transport
+              .probeHost(report.getNode(), PROBE_TIMEOUT)
+              .whenComplete((_, failure) -> neighbor.hasHostProbeFailed().set(failure != null)));
     }
   }
 
@@ -127,6 +140,7 @@ final class NeighborMonitor {
         (_, failure) -> {
           if (failure == null) {
             neighbor.unansweredProbeCount().set(0);
+            neighbor.hasHostProbeFailed().set(false);
           }
         });
   }

@@ -307,6 +307,7 @@ public final class RaftService {
 
   private CompletableFuture<Envelope> handleAppend(Envelope append) {
     fencing.detector().recordMessage(append.getSender().getNode());
+    fencing.detector().recordOverload(append.getSender().getNode(), append.getIsOverloaded());
     return getHost(append.getGroup()).receiveAppend(append);
   }
 

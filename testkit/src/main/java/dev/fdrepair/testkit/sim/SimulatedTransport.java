@@ -39,6 +39,7 @@ public final class SimulatedTransport implements Transport {
   private final Table<Integer, TrafficClass, Long> responseNanosByRoute = HashBasedTable.create();
   private @Nullable IntConsumer disconnectionListener;
   private boolean isClosed;
+  private boolean isOverloaded;
 
   /** A request in flight. Its {@code response} is null if the caller expects none. */
   private record Request(
@@ -116,6 +117,15 @@ public final class SimulatedTransport implements Transport {
   public boolean hasReceivedWithin(int nodeId, TrafficClass trafficClass, Duration period) {
     Long responseNanos = responseNanosByRoute.get(nodeId, trafficClass);
     return responseNanos != null && scheduler.getNanoTime() - responseNanos < period.toNanos();
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return isOverloaded;
+  }
+
+  public void setOverloaded(boolean overloaded) {
+    isOverloaded = overloaded;
   }
 
   /** Simulated endpoints are addressed by id, so an address changes nothing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,45 @@ class StallTest {
   }
 
   @Test
+  void overloadedLeaderThatIsSilentForSecondsKeepsLeading() {
+    reportOverload(0);
+
+    pauseNodes(6, 0);
+
+    assertLeaderStays();
+  }
+
+  @Test
+  void leaderWaitsForOverloadedFollowers() {
+    reportOverload(1);
+    reportOverload(2);
+
+    pauseNodes(6, 1, 2);
+
+    assertLeaderStays();
+  }
+
+  @Test
+  void overloadedLeaderThatStaysSilentIsReplaced() {
+    reportOverload(0);
+
+    cluster.processes[0].getScheduler().pause();
+    cluster.runForSeconds(12);
+
+    assertThat(cluster.streamLeaders()).containsAnyOf(1, 2);
+  }
+
+  @Test
+  void overloadedLeaderWhoseMachineIsLostIsReplacedInTheUsualTime() {
+    IntStream.range(0, 3).forEach(this::reportOverload);
+
+    cluster.simulation.getNetwork().isolateEndpoint(0);
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.streamLeaders()).containsAnyOf(1, 2);
+  }
+
+  @Test
   void leaderThatStaysBlockedIsReplaced() {
     cluster.schedulers[0].stallExecutors(Duration.ofHours(1));
     cluster.runForSeconds(12);
@@ -66,6 +106,17 @@ class StallTest {
     }
 
     assertThat(cluster.streamLeaders()).hasSize(1);
+  }
+
+  private void reportOverload(int node) {
+    cluster.processes[node].getTransport().setOverloaded(true);
+    cluster.runForSeconds(1);
+  }
+
+  private void pauseNodes(int seconds, int... nodes) {
+    Arrays.stream(nodes).forEach(node -> cluster.processes[node].getScheduler().pause());
+    cluster.runForSeconds(seconds);
+    Arrays.stream(nodes).forEach(node -> cluster.processes[node].getScheduler().resume());
   }
 
   private void assertLeaderStays() {

@@ -8,6 +8,7 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +72,37 @@ class BusyNodeTest {
     network.healPartition();
 
     assertThat(awaitCommit().getAttemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void overloadedNodeIsNotFenced() {
+    fixture.cluster.getProcess(3).getTransport().setOverloaded(true);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    List<String> methods = new ArrayList<>();
+    network.setRequestListener(methods::add);
+
+    pauseNodes(List.of(3), Duration.ofSeconds(6));
+
+    assertThat(methods).contains("raft.ping").doesNotContain("raft.storeFence");
+  }
+
+  @Test
+  void controllerKeepsItsNewLeaderDuringThePass() {
+    pauseNodes(List.of(0), Duration.ofSeconds(5));
+    int leader = fixture.cluster.getStatus().getControllerLeader();
+
+    fixture.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(fixture.cluster.getStatus().getControllerLeader()).isEqualTo(leader).isNotZero();
+  }
+
+  @Test
+  void newCoordinatorFindsWorkersThatAnswerLate() {
+    network.setRequestDelays(method -> Duration.ofSeconds(method.equals("job.describe") ? 3 : 0));
+
+    pauseNodes(List.of(0), Duration.ofSeconds(5));
+
+    assertThat(awaitCommit().getAttemptCount()).isOne();
   }
 
   private void pauseNodes(List<Integer> nodes, Duration duration) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft.transport;
 
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.RaftClock;
 import dev.fdrepair.server.raft.group.RaftMethods;
@@ -14,6 +15,8 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftTerm;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,10 @@ public final class LivenessMonitor {
   private final GroupContext context;
   private final RaftNodeImpl node;
   private final RaftClock clock;
+
+  /** For each peer with an unconfirmed check, until when an overload can explain that. */
+  private final Map<Integer, Long> silenceEndNanosByNode = new HashMap<>();
+
   private long lastAppendRaftMillis;
   private @Nullable RaftEndpoint lastLeader;
   private volatile long leaderlessTickCount;
@@ -146,14 +153,39 @@ public final class LivenessMonitor {
             .setLeader(Endpoint.getReplica(leader).toMessage())
             .build();
     int peerNode = Endpoint.getReplica(peer).node();
+    long silenceEndNanos =
+        silenceEndNanosByNode.computeIfAbsent(
+            peerNode, _ -> context.getNanoTime() + MAX_STALL.toNanos());
+    if (context.getNanoTime() - silenceEndNanos < 0) {
+      confirmLatePeer(peerNode, confirmationListener);
+    }
     context.onCompletion(
-        context
-            .transport()
-            .call(peerNode, RaftMethods.CHECK_LIVENESS, check, RaftTiming.FAILURE_TIMEOUT),
+        context.transport().call(peerNode, RaftMethods.CHECK_LIVENESS, check, MAX_STALL),
         (_, failure) -> {
           if (failure == null) {
+            silenceEndNanosByNode.remove(peerNode);
             confirmationListener.run();
+          } else if (failure.getCode() != ErrorCode.TIMEOUT) {
+            silenceEndNanosByNode.put(peerNode, context.getNanoTime());
           }
         });
+  }
+
+  /**
+   * An election would add to an overload, so it suffices then that the peer's machine answers. An
+   * overloaded leader may get that answer late too, and its staying prevents no election.
+   */
+  private void confirmLatePeer(int peerNode, Runnable confirmationListener) {
+    if (node.state().leaderState() != null && context.transport().isOverloaded()) {
+      confirmationListener.run();
+    } else if (context.fencing().detector().mayBeLate(peerNode)) {
+      context.onCompletion(
+          context.transport().probeHost(peerNode, RaftTiming.FAILURE_TIMEOUT),
+          (_, failure) -> {
+            if (failure == null) {
+              confirmationListener.run();
+            }
+          });
+    }
   }
 }

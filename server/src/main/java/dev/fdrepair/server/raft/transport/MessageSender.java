@@ -1,6 +1,7 @@
 package dev.fdrepair.server.raft.transport;
 
 import com.google.common.collect.Comparators;
+import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.ReplicaId;
 import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.RaftMethods;
@@ -90,12 +91,16 @@ public final class MessageSender implements io.microraft.transport.Transport {
     if (owner.isFenced(targetReplica.node())) {
       return;
     }
+    boolean isOverloaded = context.transport().isOverloaded();
+    // The leaders of shards return nevertheless, because they determine each node's share of a job.
+    boolean declinesLeadership = isOverloaded && context.group().equals(GroupId.CONTROLLER);
     envelope
         .setGroup(context.group().value())
         .setSender(localMember)
         .setHasImpairedDisk(owner.hasImpairedDisk())
         .setImpairedDiskFreeBytes(owner.getImpairedDiskFreeBytes())
-        .setIsStarting(context.isStarting().getAsBoolean())
+        .setIsStarting(declinesLeadership || context.isStarting().getAsBoolean())
+        .setIsOverloaded(isOverloaded)
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {
@@ -143,6 +148,7 @@ public final class MessageSender implements io.microraft.transport.Transport {
         context.transport().call(node, RaftMethods.APPEND, append, APPEND_TIMEOUT),
         (response, failure) -> {
           if (failure == null) {
+            context.fencing().detector().recordOverload(node, response.getIsOverloaded());
             owner.receiveMessage(response);
           }
         });

@@ -1,11 +1,13 @@
 package dev.fdrepair.rpc.netty;
 
+import com.google.common.collect.EvictingQueue;
 import dev.fdrepair.core.env.Scheduler;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,12 +17,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs why a network thread was late. Other nodes see only a silence, whether its cause was a
- * garbage collection, a blocked handler, a burst of messages or a machine without free cores.
+ * Measures how late a network thread is, and logs the cause of a long delay. Other nodes see only a
+ * silence, whether its cause was a garbage collection, a blocked handler, a burst of messages or a
+ * machine without free cores.
  */
-final class StallLogger {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StallLogger.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+final class StallMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StallMonitor.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** A thread that gets its share of a core is never this late. */
+  private static final Duration MIN_OVERLOAD_DELAY = Duration.ofMillis(200);
+
+  /** A single long delay may be a pause, which says nothing about the next seconds. */
+  private static final int MIN_OVERLOAD_DELAY_COUNT = 3;
+
+  private static final Duration OVERLOAD_WINDOW = Duration.ofSeconds(20);
 
   /** Below Raft's failure timeout, so that a stall that can cost a leadership is logged. */
   private static final Duration MIN_LOGGED_DELAY = Duration.ofSeconds(1);
@@ -31,10 +42,18 @@ final class StallLogger {
   private final Executor eventLoop;
   private final IntSupplier connectionCount;
 
-  StallLogger(Scheduler scheduler, Executor eventLoop, IntSupplier connectionCount) {
+  /** The times of the last late checks. The event loop owns it. */
+  private final Queue<Long> lateCheckNanos = EvictingQueue.create(MIN_OVERLOAD_DELAY_COUNT);
+
+  private volatile long overloadEndNanos;
+  private volatile long dueNanos;
+
+  StallMonitor(Scheduler scheduler, Executor eventLoop, IntSupplier connectionCount) {
     this.scheduler = scheduler;
     this.eventLoop = eventLoop;
     this.connectionCount = connectionCount;
+    overloadEndNanos = scheduler.getNanoTime();
+    dueNanos = overloadEndNanos;
   }
 
   /** Runs until the scheduler or the event loop is closed. */
@@ -42,9 +61,22 @@ final class StallLogger {
     submitAction(this::scheduleCheck);
   }
 
+  /** Whether the thread is late now, or has repeatedly been. Thread-safe. */
+  boolean isOverloaded() {
+    long nowNanos = scheduler.getNanoTime();
+    return nowNanos - overloadEndNanos < 0 || nowNanos - dueNanos >= MIN_OVERLOAD_DELAY.toNanos();
+  }
+
+  private void recordLateCheck() {
+    lateCheckNanos.add(scheduler.getNanoTime());
+    if (lateCheckNanos.size() == MIN_OVERLOAD_DELAY_COUNT) {
+      overloadEndNanos = lateCheckNanos.element() + OVERLOAD_WINDOW.toNanos();
+    }
+  }
+
   private void scheduleCheck() {
     Thread thread = Thread.currentThread();
-    long dueNanos = scheduler.getNanoTime() + CHECK_INTERVAL.toNanos();
+    dueNanos = scheduler.getNanoTime() + CHECK_INTERVAL.toNanos();
     long collectionMillis = getCollectionMillis();
     long cpuMillis = getThreadCpuMillis();
     var frames = new AtomicReference<>(List.<StackTraceElement>of());
@@ -57,6 +89,9 @@ final class StallLogger {
           submitAction(() -> {
             sampler.cancel();
             long delayNanos = scheduler.getNanoTime() - dueNanos;
+            if (delayNanos >= MIN_OVERLOAD_DELAY.toNanos()) {
+              recordLateCheck();
+            }
             if (delayNanos >= MIN_LOGGED_DELAY.toNanos()) {
               LOGGER.info(
                   "The thread {} was {} ms late, and the timer {} ms. It computed for {} ms, and garbage collections took {} ms. {} connections are open. Its stack was {}",
