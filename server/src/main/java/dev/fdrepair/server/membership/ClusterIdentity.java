@@ -5,6 +5,8 @@ import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.Timelines;
+import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.controller.proto.NodeRecord;
 import dev.fdrepair.client.membership.proto.StoredAddress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -24,6 +26,7 @@ import dev.fdrepair.server.raft.log.FrameFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,13 +115,18 @@ public final class ClusterIdentity implements PeerCheck {
             initial.getReplacementCount());
       } else {
         initial.setOrigin(ClusterOrigin.RESTORED_VALUE);
-        recordCopy(initial);
+        if (!hasKeptAnyAddress(savedState.get())) {
+          initial.setCopyToken(
+              Lists.transform(listConfiguredNodes(), configuredHashes::get).hashCode() | 1);
+        }
       }
     }
     this.state =
         initial
             .setAddressHashes(localNodeId, localHash)
             .setReplacementCount(replacementCount)
+            .clearLastAddressHashes()
+            .addAllLastAddressHashes(configuredHashes)
             .build();
   }
 
@@ -259,13 +267,34 @@ public final class ClusterIdentity implements PeerCheck {
     }
   }
 
-  /** A cluster that has kept any address cannot run beside its former self. */
-  private void recordCopy(StoredAddress.Builder stored) {
-    List<Integer> nodeIds =
-        storedMap.listNodes().stream().filter(id -> id < configuredHashes.size()).toList();
-    if (nodeIds.stream().noneMatch(id -> stored.getAddressHashes(id) == configuredHashes.get(id))) {
-      stored.setCopyToken(Lists.transform(nodeIds, configuredHashes::get).hashCode() | 1);
+  /**
+   * A cluster that has kept any address cannot run beside its former self. The shard map has the
+   * moves and additions since the last start.
+   */
+  private boolean hasKeptAnyAddress(StoredAddress saved) {
+    List<Integer> lastHashes =
+        saved.getLastAddressHashesCount() > 0
+            ? saved.getLastAddressHashesList()
+            : saved.getAddressHashesList();
+    Map<Integer, Integer> formerHashesByNode = new HashMap<>();
+    for (NodeRecord node : storedMap.getChanges().getNodesList()) {
+      if (!node.getAddress().isEmpty()) {
+        formerHashesByNode.put(
+            node.getNodeId(), NodeAddress.parse(node.getAddress()).computeHash());
+      }
     }
+    for (int nodeId = 0; nodeId < lastHashes.size(); nodeId++) {
+      formerHashesByNode.put(nodeId, lastHashes.get(nodeId));
+    }
+    for (AddressChange move : storedMap.getChanges().getAddressesList()) {
+      formerHashesByNode.put(move.getNodeId(), NodeAddress.parse(move.getAddress()).computeHash());
+    }
+    return listConfiguredNodes().stream()
+        .anyMatch(id -> configuredHashes.get(id).equals(formerHashesByNode.get(id)));
+  }
+
+  private List<Integer> listConfiguredNodes() {
+    return storedMap.listNodes().stream().filter(id -> id < configuredHashes.size()).toList();
   }
 
   private ShardMap getShardMap() {

@@ -200,6 +200,34 @@ class ClusterIdentityTest {
     assertIsAccepted(node, "10 81 12");
   }
 
+  @ParameterizedTest
+  @CsvSource({"20 21 22 23, true", "20 21 22 13, false", "20 11 22 23, false"})
+  void directoryIsACopyIfNoNodeHasKeptItsAddressAlthoughOneWasAdded(String ports, boolean isCopy) {
+    var _ = startNode("10 11 12");
+    ShardMapChanges.Builder changes = ShardMapChanges.newBuilder().setEpoch(1);
+    changes.addNodesBuilder().setNodeId(3).setAddress("host:13");
+    new FrameFile(environment.disk(), directory.resolve("shard-map")).writeMessage(changes.build());
+    ClusterConfig edited = parseConfig(ports);
+
+    saveIdentity(openIdentity(parseConfig("10 11 12").withNodes(edited.nodes())));
+
+    assertThat(ClusterIdentity.readCopyToken(environment.disk(), directory) != 0).isEqualTo(isCopy);
+  }
+
+  @Test
+  void directoryAtAddressesThatTheClusterHasLeftIsACopy() {
+    var _ = startNode("10 11 12");
+    storeMove(1, 11, 31);
+    var _ = startNode("20 11 22");
+    int firstToken = ClusterIdentity.readCopyToken(environment.disk(), directory);
+
+    var _ = startNode("10 41 12");
+
+    assertThat(firstToken).isNotZero();
+    assertThat(ClusterIdentity.readCopyToken(environment.disk(), directory))
+        .isNotEqualTo(firstToken);
+  }
+
   private ClusterIdentity startNode(String ports) {
     ClusterIdentity identity = openIdentity(ports);
     identity.recordOrigin(ClusterOrigin.UNCONFIRMED);
