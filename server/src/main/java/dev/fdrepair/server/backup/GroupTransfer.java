@@ -61,13 +61,18 @@ record GroupTransfer(
     return status.setObjectName(objectName).build();
   }
 
-  /** Durably creates the files of {@code backup} that the replica lacks. */
+  /**
+   * Durably creates the files of {@code backup} that the replica lacks. It reads the other objects
+   * too, because an operator takes a restore that succeeds as proof that the backup is intact.
+   */
   void downloadFiles(GroupBackup backup, Consumer<String> completionListener) {
     group.getFiles().extendLeases(listNames(backup));
     queue.transferAll(
         backup.getFilesList(),
         file -> {
-          if (!group.getFiles().hasFiles(List.of(file.getName()))) {
+          if (group.getFiles().hasFiles(List.of(file.getName()))) {
+            verifyFile(file);
+          } else {
             downloadFile(file);
           }
           completionListener.accept(file.getName());
@@ -76,9 +81,11 @@ record GroupTransfer(
 
   /** Reads the stored files of {@code backup}, and throws if one is damaged or missing. */
   void verifyFiles(GroupBackup backup) {
-    queue.transferAll(
-        backup.getFilesList(),
-        file -> objects.readFile(file, chunk -> byteCountListener.accept(chunk.remaining())));
+    queue.transferAll(backup.getFilesList(), this::verifyFile);
+  }
+
+  private void verifyFile(BackupFile file) {
+    objects.readFile(file, chunk -> byteCountListener.accept(chunk.remaining()));
   }
 
   static List<String> listNames(GroupBackup backup) {

@@ -289,6 +289,24 @@ class BackupConsistencyTest {
     }
   }
 
+  @Test
+  void restoreBesideTheOriginalTableRefusesADamagedBackup() throws IOException {
+    try (var fixture = new ClusterFixture(1, 1)) {
+      fixture.loadDirtyTable(20);
+      backups.createBackup(fixture, 0);
+      Path segment =
+          backups.listFiles().stream()
+              .filter(file -> file.toString().endsWith(".segment"))
+              .findFirst()
+              .orElseThrow();
+      Files.delete(segment);
+
+      assertThatThrownBy(
+              () -> backups.restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("copy")))
+          .hasMessageContaining(segment.getFileName() + " is missing");
+    }
+  }
+
   private static List<String> listSegments(ClusterFixture fixture) {
     return fixture.cluster.getDisk(0).listFiles().stream()
         .map(Path::toString)
