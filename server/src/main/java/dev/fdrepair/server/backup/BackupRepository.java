@@ -51,6 +51,10 @@ public final class BackupRepository implements AutoCloseable {
   private static final String MANIFEST_DIRECTORY = "backups";
   private static final String MANIFEST_SUFFIX = ".backup";
   private static final Pattern BACKUP_ID = Pattern.compile("\\d{8}-\\d{6}-\\d{3}(-[0-9a-f]+)?");
+
+  /** Release 0.3.0 takes this for the id of a backup, and later releases ignore it. */
+  private static final String GUARD_ID = "19700101-000000-000";
+
   private static final DateTimeFormatter ID_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -110,7 +114,7 @@ public final class BackupRepository implements AutoCloseable {
     return callStore(() -> store.listNames(MANIFEST_DIRECTORY)).stream()
         .filter(name -> name.endsWith(MANIFEST_SUFFIX))
         .map(name -> name.substring(0, name.length() - MANIFEST_SUFFIX.length()))
-        .filter(BACKUP_ID.asMatchPredicate())
+        .filter(id -> BACKUP_ID.matcher(id).matches() && !id.equals(GUARD_ID))
         .toList();
   }
 
@@ -214,6 +218,18 @@ public final class BackupRepository implements AutoCloseable {
 
   void writeManifest(BackupManifest manifest) {
     writeMessage(getManifestKey(manifest.getSummary().getId()), manifest);
+  }
+
+  /**
+   * Stops the expiry of release 0.3.0, which does not list the later ids, and would delete their
+   * objects as unused. It fails at a manifest that it lists and cannot read.
+   */
+  void writeExpiryGuard() {
+    String key = getManifestKey(GUARD_ID);
+    if (callStore(() -> store.findSize(key)).isEmpty()) {
+      writeMessage(
+          key, BackupManifest.newBuilder().setFormatVersion(ClusterVersion.V9.getNumber()).build());
+    }
   }
 
   void deleteManifest(String id) {

@@ -63,6 +63,9 @@ final class BackupWriter {
           context.getClusterId(), run.confirmRunning().state().getShardMap())) {
         run.executeCommand(context.createIdentityChange(0), List.of());
       }
+      if (mayShareIdWithOldRelease()) {
+        repository.writeExpiryGuard();
+      }
       List<BackupManifest> earlier = listing.listCurrent(context.getClusterId());
       if (!earlier.isEmpty()) {
         base = repository.readManifest(earlier.getLast().getSummary().getId());
@@ -87,6 +90,12 @@ final class BackupWriter {
             .setHistory(Timelines.extractHistory(catalog.state().getShardMap()))
             .build());
     return summary.build();
+  }
+
+  /** The way back from an upgrade starts 0.3.0 on earlier directories, with their schedule. */
+  private boolean mayShareIdWithOldRelease() {
+    return !context.controller().getShardMap().toConfig().foundingVersion().hasUniqueBackupKeys()
+        && context.getClusterId().equals(context.configuredClusterId());
   }
 
   /**

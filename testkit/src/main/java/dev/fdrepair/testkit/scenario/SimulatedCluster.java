@@ -8,6 +8,7 @@ import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -136,6 +137,11 @@ public final class SimulatedCluster {
       disks.add(simulation.createDisk());
       startNode(nodeId);
     }
+  }
+
+  /** Gives the node's later starts the configuration of a cluster that 0.3.0 has founded. */
+  void markAsUpgraded(int nodeId) {
+    configsByNode.put(nodeId, config.withFoundingVersion(ClusterVersion.V8));
   }
 
   /** Ends the node's process like SIGTERM. The result completes once it has ended. */

@@ -130,6 +130,25 @@ class BackupExpiryTest {
     }
   }
 
+  /** Release 0.3.0 lists only ids of this form, and expires nothing if one has a later format. */
+  @Test
+  void upgradedClusterLeavesAManifestThatStopsTheExpiryOfThePreviousRelease() throws IOException {
+    try (var fixture = createCluster(1)) {
+      fixture.cluster.getProcess(0).kill();
+      fixture.cluster.markAsUpgraded(0);
+      fixture.cluster.startNode(0);
+      backups.createBackup(fixture, 1);
+
+      BackupSummary latest = backups.createBackup(fixture, 1);
+
+      assertThat(backups.listFiles())
+          .filteredOn(
+              file -> file.getFileName().toString().matches("\\d{8}-\\d{6}-\\d{3}\\.backup"))
+          .hasSize(1);
+      assertThat(backups.verifyBackups()).containsExactly(latest);
+    }
+  }
+
   /** Does what the start of a process at {@code host} does to the node's directory. */
   private static void recordAddress(ClusterFixture fixture, String host) {
     Path directory = SimulatedCluster.DATA_DIRECTORY;
