@@ -7,6 +7,7 @@ import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.BackupTransitions;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
@@ -80,6 +81,8 @@ final class BackupCoordinator {
                 controller.executeCommand(
                     CatalogCommand.newBuilder()
                         .setBackup(context.createIdentityChange(context.copyToken()))));
+      } else if (hasInheritedSchedule(state)) {
+        stopInheritedBackups(state, leadership);
       } else if (state.hasRunningJob()) {
         superviseJob(leadership, state.getRunningJob());
       } else if (delay.isPositive()) {
@@ -101,6 +104,30 @@ final class BackupCoordinator {
     return context.copyToken() != 0
         && !state.getCopyTokensList().contains(context.copyToken())
         && controller.getLocalCatalog().getClusterVersion().hasUniqueBackupKeys();
+  }
+
+  /** Until an upgrade is finalized, only the schedule can record that the cluster is a copy. */
+  private boolean hasInheritedSchedule(BackupState state) {
+    return context.copyToken() != 0
+        && !state.getCopyTokensList().contains(context.copyToken())
+        && state.getStatus().getSchedule().getCopyToken() != context.copyToken();
+  }
+
+  private void stopInheritedBackups(BackupState state, Leadership leadership) {
+    BackupCommand.Builder command = BackupCommand.newBuilder();
+    if (state.getRunningJob().getRequest().hasBackup()) {
+      command
+          .setJobId(state.getRunningJob().getId())
+          .getFinishJobBuilder()
+          .setErrorCode(ErrorCode.ABORTED.name())
+          .setErrorMessage(BackupTransitions.COPY_REASON);
+    } else {
+      LOGGER.warn(BackupTransitions.COPY_REASON);
+      command.getSetScheduleBuilder().setCopyToken(context.copyToken());
+    }
+    leadership
+        .getCancellation()
+        .await(controller.executeCommand(CatalogCommand.newBuilder().setBackup(command)));
   }
 
   private Duration computeScheduleDelay(BackupState state) {

@@ -147,7 +147,19 @@ public final class BackupService {
           "a schedule needs an interval of at least 0 and uses the nodes' own S3 credentials");
     }
     BackupRepository.checkLocation(schedule.getLocation());
-    return executeCommand(BackupCommand.newBuilder().setSetSchedule(schedule))
+    // A node that has replaced another one in a copy has no token.
+    int copyToken =
+        context.copyToken() != 0
+            ? context.copyToken()
+            : controller
+                .getLocalCatalog()
+                .state()
+                .getBackup()
+                .getStatus()
+                .getSchedule()
+                .getCopyToken();
+    return executeCommand(
+            BackupCommand.newBuilder().setSetSchedule(schedule.toBuilder().setCopyToken(copyToken)))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 

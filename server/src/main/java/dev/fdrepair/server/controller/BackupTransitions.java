@@ -32,6 +32,9 @@ import java.util.stream.Stream;
  * are fenced. A repeated command changes nothing.
  */
 public final class BackupTransitions {
+  public static final String COPY_REASON =
+      "the cluster has started as a copy at other addresses, so its backups have stopped; run `backup --every` to resume them";
+
   /** Finished jobs answer the polls of their clients. */
   private static final int MAX_FINISHED_JOBS = 16;
 
@@ -121,13 +124,12 @@ public final class BackupTransitions {
     if (change.getCopyToken() == 0) {
       return changed;
     }
-    String reason =
-        "the cluster has started as a copy at other addresses, so its backups have stopped; run `backup --every` to resume them";
-    if (state.getRunningJob().getRequest().hasBackup()) {
+    boolean isInherited = state.getStatus().getSchedule().getCopyToken() != change.getCopyToken();
+    if (isInherited && state.getRunningJob().getRequest().hasBackup()) {
       var failure =
           BackupJobStatus.newBuilder()
               .setErrorCode(ErrorCode.ABORTED.name())
-              .setErrorMessage(reason);
+              .setErrorMessage(COPY_REASON);
       changed = finishJob(changed, failure.build());
     }
     return updateState(
@@ -135,10 +137,12 @@ public final class BackupTransitions {
         next -> {
           next.clearCopyTokens()
               .addCopyTokens(change.getCopyToken())
-              .addAllCopyTokens(Iterables.limit(state.getCopyTokensList(), MAX_COPY_TOKENS - 1))
-              .clearStatus();
-          if (state.getStatus().getSchedule().getIntervalMillis() > 0) {
-            next.getStatusBuilder().setLastError(reason);
+              .addAllCopyTokens(Iterables.limit(state.getCopyTokensList(), MAX_COPY_TOKENS - 1));
+          if (isInherited) {
+            next.clearStatus();
+            if (state.getStatus().getSchedule().getIntervalMillis() > 0) {
+              next.getStatusBuilder().setLastError(COPY_REASON);
+            }
           }
         });
   }
