@@ -6,8 +6,6 @@
 
 **Cause.** A replaced table cost new cuts of all tables, and was replaced again before its turn in each upload.
 
-**Fix.** From the second attempt on, a table that has been replaced since its cut is omitted, like a dropped one, unless rules refer to it.
+**Fix.** The first fix omitted such a table from the second attempt on, which was [a silent loss](backup-omits-dropped-table.md). Now the cut outlives the drop.
 
-**Cost.** Such a backup lacks that table, where 0.3.0 took a later cut of it alone.
-
-**Test.** `BackupConsistencyTest.backupEndsBesideATableThatIsReplacedFasterThanItsUpload`.
+**Test.** `BackupConsistencyTest.backupHasATableThatIsReplacedFasterThanItsUpload`.

@@ -11,4 +11,7 @@
 **Cost.** Until an added node calls, the start is exactly a cluster's first, so nothing can prevent that interval. A cluster that was founded again on purpose,
 with the old directory, exits while a former node runs; the message says which.
 
-**Test.** `SecondClusterTest` and `TimelineOriginTest`. The exit itself was checked on processes.
+**After 256 timelines.** A tester suspected that a node which was down for that long would exit too. It does not, because it first adopts the caller's map, as it does any that has dropped its epoch.
+But so did a second cluster. The map therefore keeps the id of the first timeline when it drops that. A cluster that had dropped it before version 9 lacks this protection.
+
+**Test.** `SecondClusterProcessTest`, `SecondClusterTest` and `TimelineOriginTest`.

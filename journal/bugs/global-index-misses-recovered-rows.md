@@ -8,6 +8,7 @@
 
 **Fix.** The marker of a RECOVER reopens the store on every shard, which ends its parts and its commit history, as a split does.
 
-**Cost.** The indexes are built again. A promoted shard refuses clients until that marker, but a lookup that asks only intact shards can still miss such a row for that second.
+**Cost.** The indexes are built again. A promoted shard refuses clients until the RECOVER prepares, when every shard has the marker. A first version served them after its own marker, so
+a client could read a row that had come back, and then miss it in a lookup that asked only an intact shard.
 
 **Test.** `MissedChangeRecoveryTest.globalIndexFindsTheValuesThatHaveComeBack`.

@@ -1,14 +1,35 @@
 # What a recovery still cannot know or restore
 
-**Found by** independent tests of 0.3.0. These are open, and each test is marked as expected to fail.
+**Found by** independent tests of 0.3.0. These are open, and each test is marked as expected to fail. In each, two histories leave the same bits on every surviving disk, but need different results.
 
-| Case | Reproduction | Why it stays | Test |
-|---|---|---|---|
-| A transaction is partial, and is not named | Stop one of five nodes, commit a write of many shards, lose two others, and recover | [No survivor has a record](../design/recovery-reconciliation.md#what-stays-open) of it | `MissedChangeRecoveryTest.transactionIsWholeOrAbsent` |
-| A purged row returns | The same with purges, and the controller among the groups at risk | No survivor has the key | `MissedChangeRecoveryTest.purgeThatTheControllerHasMissedStaysInEffect` |
-| A shard that has missed a split starts empty | Stop the node during a split | Its parent has deleted the rows that it would need | `RecoveryLimitTest.shardThatHasMissedASplitKeepsItsRows` |
-| "No loss" is wrong | [This case](declare-lost-accepts-old-copy.md), with a snapshot of the file system | Every surviving bit equals that of a history without a loss | `RecoveryLimitTest.snapshotWhoseLaterStartNoSurvivorHasSeenCountsAsAtRisk` |
-| Emptied founders serve an empty cluster | [This case](empty-founders-form-second-cluster.md), until an added node calls | It equals a first start | `RecoveryLimitTest.emptiedFoundersWaitForTheNodesThatTheirDirectoryLacks` |
+## A transaction is partial
 
-Two concurrent `CREATE INDEX` statements with one name, on two tables, also both succeed, because SQL checks the name before the catalog's command. The Java client may use one name
-for several tables, so the catalog cannot refuse it without a new field. `DROP INDEX` then refuses the name. The race has no test.
+Stop one of five nodes, commit a write of many shards, lose two others, and recover (`MissedChangeRecoveryTest.transactionIsWholeOrAbsent`).
+
+The rows of the promoted shard were only on the two lost disks, so the transaction cannot be completed. Storing every part on all participants would multiply its bytes by their number, for as long as
+any replica is down. It cannot be removed either: its other parts were acknowledged, they are on intact shards, and later writes may depend on them, so that would widen the loss to shards that lost
+nothing. A commit that waits for all three replicas would prevent the case, but stop all transactions whenever one node is down.
+
+Naming such transactions is possible only up to a bound, and [was not built](../design/recovery-reconciliation.md#what-stays-open).
+
+## A purged row returns
+
+Stop one of three nodes, purge a row, and lose the other two (`RecoveryLimitTest.purgeThatEverySurvivorHasMissedStaysInEffect`).
+
+The survivor's disk is the same with and without the purge. Only a purge that waits for every node would help, and an erasure must not wait for a dead one. If any shard is intact, the purge
+[is repeated](recovery-restores-purged-rows.md).
+
+## "No loss" is wrong
+
+This is [an old copy](declare-lost-accepts-old-copy.md) that is the snapshot of a file system (`RecoveryLimitTest.snapshotWhoseLaterStartNoSurvivorHasSeenCountsAsAtRisk`).
+
+Node 2 stops, and node 1 stops and is snapshotted. In one history nothing else happens until node 0 is lost. In the other, node 1 runs again, acknowledges writes with node 0, and is then reverted. Both survivors
+have the same bits in both, with their inodes and times. A rule that reports the second must report the first, which is an ordinary loss of one disk after a power failure.
+Telling them apart needs a counter outside the disks, such as a TPM's.
+
+## Emptied founders serve an empty cluster
+
+This is [the second cluster](empty-founders-form-second-cluster.md), until an added node calls (`RecoveryLimitTest.emptiedFoundersWaitForTheNodesThatTheirDirectoryLacks`).
+
+The founders have empty disks and the cluster directory of their first start, and no other node runs. Their inputs are those of that first start, which must serve. A mark in the cluster directory
+does not help, because the outdated copy predates it. A flag or a command that is needed for a first start would, but every documented installation starts without one, and a service unit would keep it.

@@ -10,6 +10,8 @@
 that the row's own shard has missed. A purge skips a snapshot from before a recovery that the shard lacks.
 
 **Cost.** Up to 128 KiB per table in the catalog and in backups. Writes to promoted shards, loads and passes wait until the last [repetition](repeated-purge-deletes-new-row.md).
-If the controller has missed the purge as well, no survivor knows the key, so the command can only say so.
 
-**Test.** `MissedChangeRecoveryTest.missedPurgesAreRepeatedAlthoughASnapshotIsMissing`.
+**If the controller has missed it too.** The first fix gave that case up, because "no survivor knows the key". But every shard takes part in a purge, so each now keeps the same keys as the catalog, and a promoted
+controller adopts those that it lacks. That costs up to 128 KiB per table in each shard's checkpoint. A purge that [every survivor has missed](recovery-open-cases.md) is still undone.
+
+**Test.** `MissedChangeRecoveryTest.missedPurgesAreRepeatedAlthoughASnapshotIsMissing` and `purgeThatTheControllerHasMissedStaysInEffect`.

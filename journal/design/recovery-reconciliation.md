@@ -11,12 +11,26 @@ older catalog [stopped intact shards](../bugs/recovery-removes-committed-column.
 | A drop | A shard | The controller lists every shard's unknown tables, and drops them |
 | A creation | The controller | It adopts the table, whose name the shards store, if its last operation follows the survivor's log |
 | A purge | A shard | The controller repeats it |
+| A purge | The controller | It adopts the key from any shard |
+| A split | A shard | It continues with its provisional cut |
+| A split | The controller | It adopts the shard count |
 
 A first version aborted a creation that the survivor had only seen begin, and the shards then dropped a table that they had committed. Seed 100058 of `RecoveryScenario`
 found that. The catalog now forgets such an operation, as if it had missed all of it.
 
-Refusing the RECOVER, as for a missed split, was the simpler option. It would have told the operator to drop a table of which most shards are intact. Dropping all unknown tables
+Refusing the RECOVER was the simpler option. It would have told the operator to drop a table of which most shards are intact. Dropping all unknown tables
 would have done the same without asking. Until `cluster upgrade finalize`, the catalog cannot adopt anything, so the RECOVER aborts and the table stays unrecovered.
+
+## Splits
+
+| Option | Result |
+|---|---|
+| The parent keeps its old table until all replicas of its children have committed | Not built. No split would wait, but the table takes twice its space for as long as a node is down, each purge must rewrite the kept copy, and a recovery needs a second split that may find the parent promoted too |
+| The last round waits for all replicas | Not built. The slowest disk would set the pause of the writes, and a dead node would cost pauses of up to 8 s |
+| **The early rounds are logged, and wait for all replicas** | Chosen. A survivor lacks at most the writes since the last early round, and the last round still needs only a majority |
+
+The shard count is adopted before the RECOVER, and not by its stager like the columns. The marker aborts an open split, which would discard the only rows of a shard that is still prepared
+while its parent has committed. For the same reason, a promoted controller forgets an undecided split, so that such a shard refuses requests until the marker.
 
 ## Entries that throw
 
@@ -34,6 +48,4 @@ The scenario has no concurrent writers, and no split that the survivor misses.
 
 - **Partial transactions are not named.** A commit record is deleted once all shards have applied it, and the survivor has never seen the transaction, so no one knows it.
   Naming them needs a record of every commit for as long as any replica may be down, which is unbounded in a cluster of three. The command says that they may be partial.
-- A shard that has missed a split still starts empty, because its rows now belong to other shards, and the parent of its own has deleted them. A controller that has missed one
-  still refuses the table. Adopting the larger count is unsafe as it stands: the abort of the split discards what an intact, prepared shard has staged, which would then be emptied too.
-- A purge that both the controller and the row's shard have missed is known nowhere.
+- [Three more cases](../bugs/recovery-open-cases.md) leave no evidence on any survivor.

@@ -110,7 +110,7 @@ public record RecoveryView(
     }
     if (plan.listGroupsAtRisk().contains(ShardMap.CONTROLLER_GROUP)) {
       text +=
-          " The controller may have lost the last changes of tables, rules, indexes and schedules, and the last purges, whose rows may be back. Check those, and repeat them.";
+          " The controller may have lost the last changes of tables, rules, indexes and schedules, and the last purges, whose rows may be back if no shard is intact. Check those, and repeat them.";
     }
     return plan.lostNodes().isEmpty()
         ? text
