@@ -17,6 +17,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -45,6 +46,7 @@ public final class ControllerClient {
   private final int shardMapSourceOffset;
   private volatile ShardMap shardMap;
   private volatile Runnable newGroupListener = () -> {};
+  private Predicate<ShardMapChanges> isIgnoredMap = _ -> false;
 
   public ControllerClient(Environment environment, Transport transport, ClusterConfig config) {
     this.environment = environment;
@@ -163,11 +165,16 @@ public final class ControllerClient {
    * which was cached before that read began, whatever its history.
    */
   public synchronized void adoptLeaderMap(ShardMap cachedMap, ShardMapChanges changes) {
-    if (shardMap.equals(cachedMap)) {
+    if (shardMap.equals(cachedMap) && !isIgnoredMap.test(changes)) {
       replaceShardMap(changes);
     } else {
       updateShardMap(changes);
     }
+  }
+
+  /** Keeps {@link #adoptLeaderMap} from replacing the cached map by one that matches. */
+  public synchronized void ignoreLeaderMaps(Predicate<ShardMapChanges> condition) {
+    isIgnoredMap = condition;
   }
 
   /** Caches the map with {@code changes}, and redirects the transport, if it is a successor. */

@@ -1,7 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import java.util.concurrent.TimeUnit;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
@@ -9,9 +7,10 @@ import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.testkit.fault.DiskDamage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

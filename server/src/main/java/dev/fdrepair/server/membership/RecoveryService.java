@@ -174,7 +174,10 @@ record RecoveryService(
   }
 
   private int getRecordedPromotionCount(int group) {
-    return Placements.getPlacement(view.getControllerClient().getShardMap(), group)
-        .getPromotionCount();
+    // A node of an abandoned history can have groups that the leader's map lacks.
+    ShardMap shardMap = view.getControllerClient().getShardMap();
+    return group < shardMap.getGroupCount()
+        ? Placements.getPlacement(shardMap, group).getPromotionCount()
+        : 0;
   }
 }

@@ -79,6 +79,7 @@ public final class ShardMapView implements MembershipView {
         Comparators.max(
             MIN_RETRY_INTERVAL,
             RETRY_INTERVAL_PER_NODE.multipliedBy(controller.getShardMap().getNodeCount()));
+    controller.ignoreLeaderMaps(this::isOfSecondCluster);
   }
 
   ControllerClient getControllerClient() {
@@ -181,6 +182,17 @@ public final class ShardMapView implements MembershipView {
     }
   }
 
+  /**
+   * Whether emptied founders, which do not know this added node, have written {@code changes}. They
+   * exit when they read this node's map, so it must keep that.
+   */
+  private boolean isOfSecondCluster(ShardMapChanges changes) {
+    ShardMap current = controller.getShardMap();
+    return localNode >= current.toConfig().foundingNodeCount()
+        && changes.getNodesList().stream().noneMatch(node -> node.getNodeId() == localNode)
+        && Timelines.haveSeparateOrigins(changes, current.getChanges());
+  }
+
   private void askLeader() {
     ShardMap cachedMap = controller.getShardMap();
     ShardMapChanges history = file.getSavedChanges();
@@ -196,7 +208,8 @@ public final class ShardMapView implements MembershipView {
                     transport.call(
                         node, CONFIRM_SHARD_MAP, Empty.getDefaultInstance(), CALL_TIMEOUT))
                 .toList()),
-        (changes, _) -> {
+        (response, _) -> {
+          Optional<ShardMapChanges> changes = response.filter(map -> !isOfSecondCluster(map));
           if (changes.isPresent()) {
             file.compareWithLeader(history, changes.get());
             controller.adoptLeaderMap(cachedMap, changes.get());

@@ -7,13 +7,21 @@ import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.proto.Hello;
 import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.raft.RaftOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,5 +61,34 @@ class SecondClusterTest {
 
       assertThat(identity.getSecondClusterError().isDone()).isEqualTo(!hasCommonTimeline);
     }
+  }
+
+  @Test
+  void addedNodeKeepsTheMapThatEndsTheSecondCluster() {
+    try (var fixture = ClusterFixture.createResizable(1, 1, 3)) {
+      Scheduler scheduler = fixture.client.getEnvironment().scheduler();
+      List<ClusterConfig.NodeConfig> added =
+          Stream.of("host1", "host2")
+              .map(host -> new ClusterConfig.NodeConfig(new NodeAddress(host, 1), ""))
+              .toList();
+      ControllerClient controller = fixture.client.getControllerClient();
+      var _ = scheduler.await(new MembershipClient(controller).addNodes(added));
+      fixture.cluster.startAddedNodes(scheduler.await(controller.readShardMap()).toConfig());
+      fixture.awaitBalance();
+      IntStream.range(0, 3).forEach(node -> fixture.cluster.getProcess(node).losePower());
+      fixture.cluster.replaceDisk(0, fixture.simulation.createDisk());
+      fixture.cluster.startNode(0);
+      fixture.simulation.runFor(Duration.ofSeconds(5));
+
+      fixture.cluster.startNode(CALLER);
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+
+      assertThat(Timelines.haveSeparateOrigins(getChanges(fixture, 0), getChanges(fixture, CALLER)))
+          .isTrue();
+    }
+  }
+
+  private static ShardMapChanges getChanges(ClusterFixture fixture, int nodeId) {
+    return fixture.cluster.getNode(nodeId).getControllerClient().getShardMap().getChanges();
   }
 }
