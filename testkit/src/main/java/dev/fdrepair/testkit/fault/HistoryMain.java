@@ -34,7 +34,10 @@ import picocli.CommandLine.Option;
         "Records a history in a new table and checks it. Exits with 1 if a promise is broken.")
 public final class HistoryMain implements Callable<Integer> {
   /** A pool carries at most its size divided by the latency. Every node accepts 100 connections. */
-  private static final int SQL_CONNECTIONS_PER_NODE = 96;
+  private static final int MAX_SQL_CONNECTIONS_PER_NODE = 96;
+
+  /** A large cluster gets the same rate of requests, so it needs no more connections in all. */
+  private static final int MAX_SQL_CONNECTION_COUNT = 1_200;
 
   @Option(
       names = "--cluster",
@@ -70,15 +73,20 @@ public final class HistoryMain implements Callable<Integer> {
             .execute(arguments));
   }
 
+  static int computeConnectionsPerNode(int nodeCount) {
+    return Math.clamp(MAX_SQL_CONNECTION_COUNT / nodeCount, 1, MAX_SQL_CONNECTIONS_PER_NODE);
+  }
+
   @Override
   public Integer call() throws IOException, SQLException {
     var table = new HistoryTable("history_" + Long.toUnsignedString(seed), groupCount);
     var options =
         new HistoryOptions(table, seed, writesPerSecond, readsPerSecond, Duration.ofMillis(500));
+    var cluster = new ClusterDirectory(clusterDirectory);
     try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN);
         var pool =
             new JdbcConnectionPool(
-                new ClusterDirectory(clusterDirectory), SQL_CONNECTIONS_PER_NODE)) {
+                cluster, computeConnectionsPerNode(cluster.readConfig().getNodeCount()))) {
       HistoryWorkload workload =
           HistoryWorkload.start(client, options, handle -> clientKind.createClient(handle, pool));
       LifecycleWorkload lifecycle =
