@@ -35,9 +35,12 @@ public final class LoadOperation implements AutoCloseable {
   private final OperationId id;
   private final TableDescriptor table;
   private final LoadMembership membership;
+  private final boolean sharesCommit;
   private volatile boolean isOpen = true;
 
-  private LoadOperation(AdminCalls calls, OperationId id, long token, OperationStatus status) {
+  private LoadOperation(
+      AdminCalls calls, OperationId id, long token, OperationStatus status, boolean sharesCommit) {
+    this.sharesCommit = sharesCommit;
     this.handle = LoadHandle.newBuilder().setOperationId(id.getId()).setLoadToken(token).build();
     this.calls = calls;
     this.id = id;
@@ -59,7 +62,13 @@ public final class LoadOperation implements AutoCloseable {
     if (status.hasDecision()) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }
-    var load = new LoadOperation(calls, id, token, status);
+    var load =
+        new LoadOperation(
+            calls,
+            id,
+            token,
+            status,
+            request.getSharesCommit() && request.getRequiredVersion() == 0);
     load.scheduleRenewal();
     return load;
   }
@@ -76,6 +85,11 @@ public final class LoadOperation implements AutoCloseable {
   /** Returns the default instance unless the load has joined another one. */
   public LoadMembership getMembership() {
     return membership;
+  }
+
+  /** Whether other loads can join this one until its commit. */
+  public boolean acceptsMembers() {
+    return sharesCommit && membership.getFirstOperationId() == 0;
   }
 
   /** Ends the load, and returns whether it was aborted only because it had joined other loads. */

@@ -264,6 +264,9 @@ public final class BulkLoader {
       operation.abort("the load was a dry run");
       return new LoadResult(table, 0, false, counts, true, changes, notices);
     }
+    if (operation.acceptsMembers()) {
+      stager.awaitPendingLoads();
+    }
     boolean needsRecount = table.getVersion() > 0 && plan.hasIfNewerColumn();
     if (needsRecount) {
       var _ = calls.scheduler().await(controller.renewPin(table.getTableId(), table.getVersion()));

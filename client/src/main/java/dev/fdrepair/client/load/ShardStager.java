@@ -82,6 +82,7 @@ final class ShardStager {
   private int attemptCount;
 
   private int exclusionCount;
+  private Duration uploadTime = Duration.ZERO;
 
   /** The shards that {@link #uploadRows} has left ready for staging. */
   private final Map<Integer, Upload> uploads = new TreeMap<>();
@@ -127,12 +128,14 @@ final class ShardStager {
    * #stageAllShards} repeats the shards that remain, which are all if a node lacks the memory.
    */
   void uploadRows(LoadPlan plan) {
+    long startNanos = calls.scheduler().getNanoTime();
     unlockedPlan = plan;
     int maxAttemptCount = resumesUploads() ? MAX_UPLOAD_ATTEMPTS : 1;
     boolean hasMemory = true;
     while (hasMemory && uploads.size() < plan.getShardCount() && attemptCount < maxAttemptCount) {
       hasMemory = uploadMissingShards();
     }
+    uploadTime = Duration.ofNanos(calls.scheduler().getNanoTime() - startNanos);
   }
 
   /** Whether the uploaded rows can be staged quickly, and on top of any other loads. */
@@ -188,6 +191,19 @@ final class ShardStager {
         "the load changed nothing, because it failed %d times: %s"
             .formatted(MAX_ATTEMPTS, requireNonNull(lastFailure).getMessage()),
         lastFailure);
+  }
+
+  /** Gives the table's other loads the time to join this staged one, which holds the lock. */
+  void awaitPendingLoads() {
+    // The shard that was staged last is the likeliest to have kept its leader.
+    Staging staging = stagings.getLast();
+    var request =
+        FinishShardRequest.newBuilder().setId(staging.attemptId).setShard(staging.shard).build();
+    CommitDelay.awaitPendingLoads(
+        calls.scheduler(),
+        uploadTime,
+        requireNonNull(stagedShards.get(staging.shard)).getPendingLoadCount(),
+        () -> calls.scheduler().await(finishShard(staging.nodeId, request)).getPendingLoadCount());
   }
 
   /** Returns the rows that the staged load omits. */

@@ -85,6 +85,11 @@ final class LoadAttempt {
         .filter(load -> load.getAttemptNumber() == attemptNumber);
   }
 
+  synchronized boolean isPending(long tableId, int shard) {
+    ShardLoad load = shardLoads.get(shard);
+    return load != null && load.isPending(tableId);
+  }
+
   synchronized boolean isUploading() {
     return shardLoads.values().stream().anyMatch(ShardLoad::isUploading);
   }

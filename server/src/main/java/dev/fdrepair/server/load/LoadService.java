@@ -237,7 +237,21 @@ public final class LoadService {
             .thenCompose(base ->
                 base.isPresent()
                     ? load.stageRows(request, base.get().precedingOperationIds())
+                        .thenApply(response -> addPendingCount(request, response))
                     : CompletableFuture.completedFuture(FinishShardResponse.getDefaultInstance()));
+  }
+
+  /** Only the first load of a commit waits for others. */
+  private FinishShardResponse addPendingCount(
+      FinishShardRequest request, FinishShardResponse response) {
+    if (!response.hasStagedRowCount() || request.getId().getFirstOperationId() != 0) {
+      return response;
+    }
+    long pendingCount =
+        attemptsByUploadId.values().stream()
+            .filter(attempt -> attempt.isPending(request.getId().getTableId(), request.getShard()))
+            .count();
+    return response.toBuilder().setPendingLoadCount((int) pendingCount).build();
   }
 
   private CompletableFuture<Optional<StagingBase>> awaitStagingBase(int shard, AttemptId id) {

@@ -137,6 +137,11 @@ final class ShardLoad {
     return !uploadResult.isDone();
   }
 
+  /** Whether the load is for the table {@code tableId}, and has neither staged nor failed. */
+  boolean isPending(long tableId) {
+    return plan.getId().getTableId() == tableId && !outcome.isDone();
+  }
+
   /** Whether all rows are written, so that a later attempt need not repeat the shard. */
   boolean isUploaded() {
     return uploadResult.isDone() && !outcome.isCompletedExceptionally();

@@ -66,6 +66,33 @@ class ConcurrentLoadTest {
   }
 
   @Test
+  void loadsWhoseUploadsEndSecondsApartShareOneCommit() {
+    var _ =
+        awaitAll(
+            IntStream.range(0, 30)
+                .mapToObj(feed ->
+                    startFeed(fixture.client, REQUEST, feed, Duration.ofSeconds(10 + 4L * feed)))
+                .toList());
+
+    assertThat(countCommits()).isOne();
+    assertFeedCount(30);
+  }
+
+  @Test
+  void longerLoadsAtMostDoubleTheTimeOfAShortOne() {
+    List<CompletableFuture<LoadResult>> longLoads = startFeeds(3, Duration.ofMinutes(1));
+    CompletableFuture<LoadResult> shortLoad =
+        startFeed(fixture.client, REQUEST, 3, Duration.ofSeconds(2));
+
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.admin.getLoadHistory(TABLE).getLoadsList()).hasSize(2);
+    assertThat(shortLoad).isCompleted();
+    var _ = awaitAll(longLoads);
+    assertFeedCount(4);
+  }
+
+  @Test
   void passCommitsWhileALoadReadsItsInput() {
     List<CompletableFuture<LoadResult>> loads = startFeeds(1, Duration.ofMinutes(5));
     fixture.simulation.runFor(Duration.ofSeconds(1));
