@@ -10,5 +10,6 @@
 
 **Cost.** The indexes are built again. A promoted shard refuses clients until the RECOVER prepares, when every shard has the marker. A first version served them after its own marker, so
 a client could read a row that had come back, and then miss it in a lookup that asked only an intact shard.
+That change at first left a shard refusing for ever, if it had the table only from an aborted split, which no RECOVER follows. Seed 300,538 of `RecoveryScenario` found it, and the next split's marker now ends the refusal.
 
 **Test.** `MissedChangeRecoveryTest.globalIndexFindsTheValuesThatHaveComeBack`.

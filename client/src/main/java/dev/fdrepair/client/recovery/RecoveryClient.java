@@ -105,7 +105,11 @@ public final class RecoveryClient {
     while (true) {
       scheduler.sleep(POLL_INTERVAL);
       SortedMap<Integer, NodeLogs> logsByNode = readLogs(deadlineNanos);
-      List<Integer> leaderlessGroups = listLeaderlessGroups(logsByNode);
+      // A promoted controller's log can bring the groups of a split, which have no table yet.
+      int groupCount =
+          Math.max(plan.shardMap().getGroupCount(), controller.getShardMap().getShardCount());
+      List<Integer> leaderlessGroups =
+          listLeaderlessGroups(logsByNode).stream().filter(group -> group < groupCount).toList();
       if ((plan.listGroups(GroupRecovery.Action.WAIT).containsAll(leaderlessGroups)
               && (!leaderlessGroups.isEmpty() || (isRecorded(plan) && areTablesRecovered())))
           || scheduler.getNanoTime() - deadlineNanos > 0) {

@@ -49,6 +49,12 @@ class MissedSplitRecoveryTest {
     recoverSurvivor(listOtherNodes());
 
     assertHasAllRows(NEW_SHARD_COUNT / 2);
+    for (int node : listOtherNodes()) {
+      fixture.cluster.replaceDisk(node, fixture.simulation.createDisk());
+      fixture.cluster.startNode(node);
+    }
+    fixture.awaitBalance();
+    assertHasAllRows(NEW_SHARD_COUNT);
   }
 
   @ParameterizedTest

@@ -267,6 +267,8 @@ public final class OperationParticipant {
               .formatted(operation.getBaseVersion(), store.getVersion()));
     }
 
+    // No RECOVER reaches a shard that only an aborted split has given the table.
+    boolean keepsPromotion = !(replacesStore(operation) && store.getVersion() == 0);
     latest =
         OperationProgress.newBuilder()
             .setOperation(operation)
@@ -275,8 +277,8 @@ public final class OperationParticipant {
             .setCommittedColumnCount(operation.getCommittedColumnCount())
             .setTimeOffsetMillis(operation.getTimeOffsetMillis())
             .setTableName(operation.getTableName())
-            .setAwaitsRecovery(latest.getAwaitsRecovery())
-            .setRefusesWrites(latest.getRefusesWrites())
+            .setAwaitsRecovery(keepsPromotion && latest.getAwaitsRecovery())
+            .setRefusesWrites(keepsPromotion && latest.getRefusesWrites())
             .setRecoveryOperationId(operation.getRecoveryOperationId())
             .build();
     if (hasOwnPatch(operation)) {
