@@ -8,6 +8,7 @@ import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.server.controller.proto.AdoptChanges;
+import dev.fdrepair.server.controller.proto.BackupJob;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -41,7 +42,18 @@ final class RecoveryTransitions {
       next.setShardMap(newestMap);
     }
     Catalog result = requireRecovery(new Catalog(next.build()), MAX_MISSED_COMMANDS);
-    return result.state().hasPromotions() ? recordLoss(result, catalog, lastKnownPosition) : result;
+    return result.state().hasPromotions()
+        ? recordLoss(abortRestore(result), catalog, lastKnownPosition)
+        : result;
+  }
+
+  /** The lost replicas may have completed the restore, whose repetition would hide its tables. */
+  private static Catalog abortRestore(Catalog catalog) {
+    BackupJob job = catalog.state().getBackup().getRunningJob();
+    return job.getRequest().hasRestore() && !job.hasCommittedTableCount() && !job.hasAbortReason()
+        ? JointDecisions.abortMembers(
+            catalog, "the controller has lost most of its replicas, and continues from a survivor")
+        : catalog;
   }
 
   /**
