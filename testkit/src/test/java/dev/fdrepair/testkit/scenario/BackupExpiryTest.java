@@ -13,6 +13,8 @@ import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.raft.RaftOptions;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +129,30 @@ class BackupExpiryTest {
       assertThat(client.getStatus().getLastError()).contains("as a copy");
       BackupSummary ofCopy = backups.createBackup(fixture, 1);
       assertThat(backups.verifyBackups()).containsExactly(original, ofCopy);
+    }
+  }
+
+  @Test
+  void jobThatANewLeaderRepeatsCountsAsOneBackup() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(1);
+      BackupSummary previous = backups.createBackup(fixture, 2);
+      int leader = fixture.cluster.getStatus().getControllerLeader();
+      SimulatedProcess process = fixture.cluster.startClientProcess();
+      BackupClient client = fixture.cluster.connectClient(process).getBackupClient();
+      BackupOptions options = BackupOptions.newBuilder().setKeepCount(2).build();
+      var job =
+          process
+              .getScheduler()
+              .startTask(
+                  "backup", () -> client.createBackup(backups.getLocation(), options, _ -> {}));
+      File manifests = backups.path().resolve("backups").toFile();
+      fixture.simulation.runUntil(() -> manifests.list().length == 2, Duration.ofMinutes(1));
+
+      fixture.cluster.getProcess(leader).kill();
+      fixture.simulation.runUntil(job::isDone, Duration.ofMinutes(2));
+
+      assertThat(backups.verifyBackups()).containsExactly(previous, job.join().getSummary());
     }
   }
 
