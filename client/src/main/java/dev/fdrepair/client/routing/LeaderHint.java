@@ -1,5 +1,6 @@
 package dev.fdrepair.client.routing;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.routing.proto.LeaderProbe;
 import dev.fdrepair.core.env.Futures;
@@ -26,6 +27,16 @@ final class LeaderHint {
 
   private static final Duration FAST_PROBE_INTERVAL = Duration.ofMillis(20);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(150);
+
+  /**
+   * Many groups seem leaderless at once if this process or the cluster is overloaded. All searches
+   * together then repeat 200 rounds per second.
+   */
+  private static final Duration PROBE_INTERVAL_PER_SEARCH = Duration.ofMillis(5);
+
+  /** A leader that falls silent is not replaced this soon, so a search could find no other. */
+  private static final Duration MIN_ELECTION_DELAY = Duration.ofSeconds(1);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int NO_NODE = -1;
@@ -42,12 +53,17 @@ final class LeaderHint {
   /** The rounds of probes since a leader last answered; 0 if no search is running. */
   private int roundCount;
 
+  /** Whether a call waits because of a failure, and not only for an overdue response. */
+  private boolean hasFailedCall;
+
+  private volatile long earliestElectionNanos;
   private int highestTerm;
   private Scheduler.Timer roundTimer = () -> {};
 
   LeaderHint(LeaderRouter router, int group) {
     this.router = router;
     this.group = group;
+    earliestElectionNanos = router.getScheduler().getNanoTime();
   }
 
   String describeGroup() {
@@ -72,13 +88,27 @@ final class LeaderHint {
     return roundCount > 1;
   }
 
+  /** Records that {@code nodeId} has just acted as the leader. */
+  void recordResponse(int nodeId) {
+    if (nodeId == leader) {
+      earliestElectionNanos = router.getScheduler().getNanoTime() + MIN_ELECTION_DELAY.toNanos();
+    }
+  }
+
+  /** Whether {@code nodeId} has led so recently that a late response needs no search. */
+  boolean hasJustLed(int nodeId) {
+    return nodeId == leader && router.getScheduler().getNanoTime() - earliestElectionNanos < 0;
+  }
+
   /** Passes the next replica that claims to lead to {@code waiter}, unless it is removed before. */
-  void addWaiter(IntConsumer waiter) {
+  void addWaiter(IntConsumer waiter, boolean hasFailed) {
     synchronized (this) {
       waiters.add(waiter);
+      hasFailedCall |= hasFailed;
       if (roundCount > 0) {
         return;
       }
+      router.getSearchCount().incrementAndGet();
       beginRound();
     }
     sendProbes();
@@ -92,19 +122,26 @@ final class LeaderHint {
 
   private synchronized void beginRound() {
     roundCount++;
-    roundTimer =
-        router
-            .getScheduler()
-            .schedule(
-                roundCount <= FAST_ROUND_COUNT ? FAST_PROBE_INTERVAL : PROBE_INTERVAL,
-                this::repeatRound);
+    Duration interval =
+        Comparators.max(
+            hasFailedCall && roundCount <= FAST_ROUND_COUNT ? FAST_PROBE_INTERVAL : PROBE_INTERVAL,
+            PROBE_INTERVAL_PER_SEARCH.multipliedBy(router.getSearchCount().get()));
+    roundTimer = router.getScheduler().schedule(interval, this::repeatRound);
+  }
+
+  private synchronized void endSearch() {
+    if (roundCount > 0) {
+      router.getSearchCount().decrementAndGet();
+    }
+    roundCount = 0;
+    hasFailedCall = false;
   }
 
   private void repeatRound() {
     synchronized (this) {
       roundTimer.cancel();
       if (waiters.isEmpty()) {
-        roundCount = 0;
+        endSearch();
         return;
       }
       // A cluster that was restored from a backup has lower terms than before.
@@ -141,7 +178,8 @@ final class LeaderHint {
     }
     highestTerm = term;
     leader = nodeId;
-    roundCount = 0;
+    recordResponse(nodeId);
+    endSearch();
     roundTimer.cancel();
     List<IntConsumer> releasedWaiters = List.copyOf(waiters);
     waiters.clear();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -44,6 +45,7 @@ public final class LeaderRouter {
   private final Supplier<CompletableFuture<?>> replicaRefresher;
   private final Map<Integer, LeaderHint> hints = new ConcurrentHashMap<>();
   private final AtomicLong nextRefreshNanos;
+  private final AtomicInteger searchCount = new AtomicInteger();
   private final Set<Runnable> waitingCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
@@ -131,6 +133,11 @@ public final class LeaderRouter {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /** Returns the number of groups whose replicas are being probed. */
+  AtomicInteger getSearchCount() {
+    return searchCount;
   }
 
   Transport getTransport() {

@@ -123,7 +123,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
   private void waitForLeader() {
     IntConsumer waiter = this::startAttempt;
-    hint.addWaiter(waiter);
+    hint.addWaiter(waiter, /* hasFailed= */ true);
     deadlineTimer =
         scheduler.schedule(
             Duration.ofNanos(getRemainingNanos()),
@@ -198,8 +198,15 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
       long delayMillis =
           Math.clamp(2 * checkMillis, MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS);
       checkMillis = delayMillis;
-      checkTimer =
-          scheduler.schedule(Duration.ofMillis(delayMillis), () -> hint.addWaiter(leaderWaiter));
+      checkTimer = scheduler.schedule(Duration.ofMillis(delayMillis), this::checkLeader);
+    }
+
+    private void checkLeader() {
+      if (!hint.hasJustLed(nodeId)) {
+        hint.addWaiter(leaderWaiter, /* hasFailed= */ false);
+      } else if (!ended.get()) {
+        scheduleLeaderCheck();
+      }
     }
 
     void handleResponse(R response, @Nullable FdRepairException failure) {
@@ -209,6 +216,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
       checkTimer.cancel();
       hint.removeWaiter(leaderWaiter);
       if (failure == null) {
+        hint.recordResponse(nodeId);
         result.complete(response);
       } else {
         handleFailure(failure);

@@ -108,6 +108,37 @@ class LeaderRouterTest {
   }
 
   @Test
+  void lateResponsesOfAWorkingLeaderCauseNoProbes() {
+    assertThat(sendWrite()).isEqualTo(0);
+    List<String> methods = new ArrayList<>();
+    simulation.getNetwork().setRequestListener(methods::add);
+    simulation.getNetwork().setRequestDelays(_ -> Duration.ofMillis(700));
+
+    IntStream.range(0, 10).forEach(_ -> sendWrite());
+
+    assertThat(methods).containsOnly(GET_NODE_ID.name());
+  }
+
+  @Test
+  void probesOfManyGroupsShareOneRate() {
+    leaderId = NO_LEADER;
+    List<CompletableFuture<Int32Value>> responses =
+        IntStream.range(0, 400)
+            .mapToObj(group -> router.callLeader(group, GET_NODE_ID, FIRST_ATTEMPT, TIMEOUT))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(2));
+    List<String> methods = new ArrayList<>();
+    simulation.getNetwork().setRequestListener(methods::add);
+
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(methods).hasSize(4 * 200 * replicas.size());
+
+    leaderId = 1;
+    simulation.runFor(Duration.ofMillis(2_100));
+    assertThat(responses).allSatisfy(response -> assertThat(response).isCompleted());
+  }
+
+  @Test
   void timeoutOfTheLastAttemptDoesNotHideAnEarlierError() {
     leaderError = ErrorCode.IO_ERROR;
     simulation.schedule(TIMEOUT.minusSeconds(1), () -> withholdsResponses = true);
