@@ -187,6 +187,20 @@ class FileReplicationTest {
   }
 
   @Test
+  void sealedLogThatIsDeletedBeforeItsLateScrubIsNotCorrupt() {
+    cluster.processes[1].getScheduler().setNamedTaskDuration("verify-file", Duration.ofMinutes(1));
+    int term = cluster.getStatus(0).term();
+
+    for (int second = 0; second < 150; second++) {
+      cluster.commitCommands(10);
+      cluster.runForSeconds(1);
+    }
+
+    // A replica that has restarted raises the term.
+    assertThat(cluster.getStatus(1).term()).isEqualTo(term);
+  }
+
+  @Test
   void corruptFileIsFetchedAgainFromAnotherReplica() {
     String name = cluster.commitFile(content);
     cluster.assertConvergence();

@@ -117,7 +117,7 @@ final class FileMaintenance {
             "verify-files", () -> names.stream().filter(this::isPresentAndCorrupt).toList());
   }
 
-  /** Reads a whole file. Thread-safe. */
+  /** Reads a whole file, which may have become garbage since it was chosen. Thread-safe. */
   boolean isFileCorrupt(String name) {
     try {
       if (name.endsWith("." + LogFile.SEALED_EXTENSION)) {
@@ -129,6 +129,9 @@ final class FileMaintenance {
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
         throw failure;
+      }
+      if (!context.disk().exists(parts.files().getDirectory().resolve(name))) {
+        return false;
       }
       LOGGER.warn("{} has a corrupt file: {}", context.group(), failure.getMessage());
       return true;
@@ -142,7 +145,7 @@ final class FileMaintenance {
   private boolean isPresentAndCorrupt(String name) {
     Path file = parts.files().getDirectory().resolve(name);
     try {
-      return isFileCorrupt(name) && context.disk().exists(file);
+      return isFileCorrupt(name);
     } catch (UncheckedIOException failure) {
       if (context.disk().exists(file)) {
         throw failure;
