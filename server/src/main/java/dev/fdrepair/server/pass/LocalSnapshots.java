@@ -36,7 +36,6 @@ import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import dev.fdrepair.storage.file.CorruptFileException;
-import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,19 +147,13 @@ public final class LocalSnapshots {
         .sum();
   }
 
-  /** Calls {@code reader} on the job's shards, which this node must lead. */
+  /** Calls {@code reader} on this node's {@link LedShards}. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
-    return readUnderLease(
-        job.shards(),
-        () -> {
-          List<Part> parts =
-              openParts(
-                  job,
-                  job.shards(),
-                  shard ->
-                      shard.openSnapshot(input.getView(), input.getSchema().getColumnNamesCount()));
-          return readOwnShare(job, input, parts, reader);
-        });
+    int columnCount = input.getSchema().getColumnNamesCount();
+    try (var shards =
+        new LedShards(host, job, shard -> shard.openSnapshot(input.getView(), columnCount))) {
+      return readUnderLease(List.of(), () -> readOwnShare(job, input, shards.openParts(), reader));
+    }
   }
 
   /** Calls {@code reader} on {@code parts}, as this node's only worker. */
@@ -260,7 +253,15 @@ public final class LocalSnapshots {
   }
 
   private List<Part> openShards(JobContext job, List<Integer> shardNumbers, ViewSelector view) {
-    return openParts(job, shardNumbers, shard -> shard.openLocalSnapshot(view, MARKER_TIMEOUT));
+    List<CompletableFuture<Part>> parts = new ArrayList<>();
+    for (int number : shardNumbers) {
+      LocalShard shard = host.getLocalShard(number);
+      parts.add(
+          shard
+              .openLocalSnapshot(view, MARKER_TIMEOUT)
+              .thenApply(snapshot -> new Part(number, shard, snapshot)));
+    }
+    return job.cancellation().awaitAll(parts);
   }
 
   private JobRules readRules(TableInput input, NetworkExchange exchange) {
@@ -330,18 +331,6 @@ public final class LocalSnapshots {
     } finally {
       retentions.forEach(Runnable::run);
     }
-  }
-
-  private List<Part> openParts(
-      JobContext job,
-      List<Integer> shardNumbers,
-      Function<LocalShard, CompletableFuture<TableSnapshot>> opener) {
-    List<CompletableFuture<Part>> parts = new ArrayList<>();
-    for (int number : shardNumbers) {
-      LocalShard shard = host.getLocalShard(number);
-      parts.add(opener.apply(shard).thenApply(snapshot -> new Part(number, shard, snapshot)));
-    }
-    return job.cancellation().awaitAll(parts);
   }
 
   private WorkerContext openContext(
