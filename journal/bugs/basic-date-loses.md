@@ -1,4 +1,4 @@
-# Under `prefer latest`, the newest time `20270105` can lose (open)
+# Under `prefer latest`, the newest time `20270105` lost
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too.
 
@@ -13,8 +13,8 @@ The old email overwrites it in these cases:
 
 **Promise.** [rules.md](../../docs/users/rules.md): "The value of the row with the greatest T wins".
 
-**Suspected cause,** from reading the code. In `BasicTimes.classifyCell`, one cell that looks like a counter sets `COUNTER_BIT`, which disables the parser for the whole column. Numbers of 12 and 14 digits are no basic times, so the second case compares plain numbers.
+**Cause.** In `BasicTimes.classifyCell`, one impossible date counted as a counter, which disabled the parser for the whole column. Numbers of 12 and 14 digits were no basic times.
 
-**Remedy, not yet tried.** Classify the column by the share of its cells that look like counters, not by one cell. Parse `yyyyMMddHHmm` and `yyyyMMddHHmmss`, but keep counters and epoch times of those lengths in numeric order.
+**Fix.** A cell with the form of a basic time is never a counter, and the `T` is optional. A column whose times are numbers of one length keeps its numeric order.
 
-**Test.** `WrongRepairTest.newestBasicDateWins` is an expected failure.
+**Test.** `WrongRepairTest.newestBasicDateWins`.

@@ -8,6 +8,6 @@
 
 **Fix.** A frequent one of at most 16 categories is exempt too, if each of its dependents has a clear plurality. The plurality alone is not enough, because the rows with the phone `N/A` can share a default address.
 
-**Cost.** In a column of more than 16 values, such a row still loses its key, at a confidence of 0.25.
+In a column of more values, most of them must be frequent, and 95% of the marker's rows must agree.
 
-**Test.** `ValueFormInvariantTest.frequentCategoryThatIsAMarkerKeepsItsRows`.
+**Test.** `ValueFormInvariantTest.frequentCategoryThatIsAMarkerKeepsItsRows` and `markerAmongManyCategoriesKeepsItsRows`.

@@ -1,4 +1,4 @@
-# A marker in a composite key merges addresses (open)
+# A marker in a composite key merged addresses
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too. The [earlier fix](marker-key-merges-addresses.md) covers keys of one column.
 
@@ -8,8 +8,10 @@ One gets the other's street, zip, city and state. So it is for `unknown`, `000-0
 
 **Promise.** [semantics.md](../../docs/users/semantics.md), evidence 4, which no directive overrides: rows whose key is a marker lose the key rather than their dependents.
 
-**Suspected cause,** from reading the code. `Group.hasAbsentKey` requires `columns.length == 1`.
+**Cause.** Only a key of one column could be absent.
 
-**Remedy, not yet tried.** Treat a key as absent if any of its columns has a marker, and detach by that column, so that the surname stays.
+**Fix.** `Group.findAbsentKeyColumn` tests each cell of the key. A frequent category, such as the plan `Unknown` beside a tier, stays a real part of it.
 
-**Test.** `WrongRepairTest.markerInACompositeKeyMergesNoAddresses` is an expected failure.
+**Cost.** If `N/A` is a real part of a composite key in a column of many values, such as the unit of an address, a conflicting row loses a key cell instead of its wrong dependent.
+
+**Test.** `WrongRepairTest.markerInACompositeKeyMergesNoAddresses`.

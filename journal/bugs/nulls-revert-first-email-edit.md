@@ -1,4 +1,4 @@
-# Three loaded NULLs erase a first email that a client has entered (open)
+# Three loaded NULLs erased a first email that a client had entered
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too. It first showed in [seven nights](../measurements/seven-nights-of-customers.md).
 
@@ -8,8 +8,8 @@ With 3 rows, the email stays.
 
 **Promise.** [semantics.md](../../docs/users/semantics.md): "A plausible edit spreads to the other rows of its group". By evidence 1, the NULLs of one source count once.
 
-**Suspected cause,** not isolated. `Violation.isTiedDefault` protects a value only below 3:1, and does not ask whether a client wrote it.
+**Cause.** Against a majority of missing values, `ValueTerm` charged a value's uncommon format without `PriorBound`, so the table's statistics reverted a plausible edit. The guess that `Violation.isTiedDefault` had to know about edits was wrong.
 
-**Remedy, not yet tried.** Do not let NULLs that are older than a client's edit outvote its well-formed value.
+**Fix.** That evidence is bounded like all other.
 
-**Test.** `WrongRepairTest.editedFirstEmailBeatsThreeLoadedNulls` is an expected failure.
+**Test.** `WrongRepairTest.editedFirstEmailBeatsThreeLoadedNulls`.

@@ -1,4 +1,4 @@
-# Two entities that share a protected key are merged (open)
+# Two entities that shared a protected key were merged
 
 **Found by** the author of the [repair fixes](../design/invariants-as-conditions.md). "Wrong" is model-labelled.
 
@@ -7,8 +7,10 @@ One row of John, born 1961-09-15, has the same id and another surname, email, ph
 
 **Promise.** [semantics.md](../../docs/users/semantics.md), "Two entities stay two", which holds "whatever the size of the group, the table's errors and the directives".
 
-**Suspected cause.** The engine separates entities by changing or erasing the key. A protected key permits neither, and the pass must satisfy the rule, so it rewrites the dependents.
+**Cause.** The engine separates entities by changing or erasing the key. A protected key permits neither, so the pass rewrote the dependents.
 
-**Remedy, not yet tried.** Abort the pass and name the two rows, as when no repair exists, so that the user corrects the id. The test must then expect that abort. Erasing the minority's dependents would also satisfy the rule, but loses them. One mistyped id would stop every pass, so the choice needs a design.
+**Fix.** No repair keeps both entities, so `SharedKeyLimit` aborts the pass and names a row. Such a decision has the confidence 0: a dry run lists it first, and `~>` withholds it. Erasing the minority's dependents was no option, because NULL beside a value is a violation too.
 
-**Test.** `WrongRepairTest.entitiesThatShareAProtectedKeyStayTwo` is an expected failure.
+**Cost.** One mistyped id in a protected column stops the passes until it is corrected, or a pass runs with `--max-rewrite-share 1`. A table with a protected key of several dependents takes one more round per pass.
+
+**Test.** `WrongRepairTest.entitiesThatShareAProtectedKeyAbortThePass` and `entitiesThatShareAProtectedKeyStayTwoUnderAnApproximateRule`. The first replaces an expected failure that demanded a committed pass with both entities, which no table satisfies.

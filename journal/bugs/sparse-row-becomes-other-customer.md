@@ -1,4 +1,4 @@
-# A row with a mistyped id and some NULLs becomes another person (open)
+# A row with a mistyped id and some NULLs became another person
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too.
 
@@ -16,8 +16,10 @@ and sets their dob and email to NULL. Other new rows replace the owner's surname
 
 **Promise.** [semantics.md](../../docs/users/semantics.md), "Two entities stay two" and "Members of a household stay two". Its thresholds count differing identifiers, so they exclude these rows, but a user expects a row that agrees in no identifier to stay apart.
 
-**Suspected cause,** from reading the code. `EntitySeparation.outweighsAgreement` needs a `differenceCount` of 3, or 2.5 in a household, however few cells are not NULL, and a first name counts 0.5. A row without a phone shares no household key.
+**Cause.** `EntitySeparation` needed three differences, or 2.5 in a household, however few cells were not NULL. A row without a phone shared no household key.
 
-**Remedy, not yet tried.** Scale the threshold by the identifiers that both rows have, so that a row that agrees in none is separate. Measure the recall, because a row with two errors looks the same.
+**Fix.** An identifier that one side lacks counts as a difference, and may be the household's key. That applies only to rows that differ in two columns, and agree in nothing else but their household, so that one customer's two errors beside a NULL are still repaired.
 
-**Test.** `WrongRepairTest.sparseRowWithAnotherCustomersIdKeepsItsBirthDate` is an expected failure.
+**Cost.** A row that has a NULL, a wrong first name and a wrong date of birth loses its id. The [scores](../design/conditions-of-directives.md) did not change beyond their spread.
+
+**Test.** `WrongRepairTest.sparseRowWithAnotherCustomersIdKeepsItsBirthDate`.

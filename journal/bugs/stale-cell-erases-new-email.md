@@ -1,4 +1,4 @@
-# Two NULLs erase a first email in two rows that also repeat a reverted phone (open)
+# Two NULLs erased a first email in two rows that also repeated a reverted phone
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too. It first showed in [seven nights](../measurements/seven-nights-of-customers.md).
 
@@ -8,8 +8,8 @@ The second night loads two rows with that phone and a first email. The pass sets
 
 **Promise.** [semantics.md](../../docs/users/semantics.md), evidence 4: a value wins a tie with NULL, which needs at least three times its weight.
 
-**Suspected cause,** not isolated. The cells of one write win or lose together, so the email loses with the stale phone, whatever `Violation.isTiedDefault` says.
+**Cause.** The email won its vote, but `RecordChanges` had linked it to the phone of the same write, and it lost with that. A first guess, that it had waited for the phone's vote, was wrong.
 
-**Remedy, not yet tried.** Do not link a cell that fills a NULL to a cell of the same write that repeats a reverted value.
+**Fix.** A value that fills a gap is linked only if its column is not exclusive to the key. A first unit number belongs to its street, and a first email stands alone.
 
-**Test.** `WrongRepairTest.loadedEmailWinsATieWithNullBesideARevertedPhone` is an expected failure.
+**Test.** `WrongRepairTest.loadedEmailWinsATieWithNullBesideARevertedPhone`.

@@ -1,4 +1,4 @@
-# One trusted typo overwrites 29 rows although it loses the weighted vote (open)
+# One trusted typo overwrote 29 rows although it lost the weighted vote
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too, at confidence 0.99. It is a remainder of [an earlier bug](trusted-typo-overwrites-majority.md).
 
@@ -7,8 +7,8 @@ The other 29 rows take the new value at confidence 0.66, against a vote of 29 to
 
 **Promise.** [rules.md](../../docs/users/rules.md): "The votes of matching rows count N times".
 
-**Suspected cause,** from reading the code. `Support.isMoreTrustedThan` holds until the other side has three times the weight, and removes the evidence of a typo. The loaded value then wins as a minority.
+**Cause.** `Support.isMoreTrustedThan` held until the other side had three times the weight, and removed the evidence of a typo. The loaded value then won as a minority.
 
-**Remedy, not yet tried.** Remove that evidence only if the trusted side has at least the other side's weight.
+**Fix.** It needs at least the other side's weight. Even then, `trust` [selects no evident typo](directive-spreads-errors.md).
 
-**Test.** `WrongRepairTest.trustedTypoLosesToAHeavierMajority` is an expected failure.
+**Test.** `WrongRepairTest.trustedTypoLosesToAHeavierMajority`.

@@ -1,4 +1,4 @@
-# Under `prefer latest`, a row with a wrong phone gives its address to another household (open)
+# Under `prefer latest`, a row with a wrong phone gave its address to another household
 
 **Found by** the tester of the repair fixes, at `5fcbc11c`, on one node and without a fault. "Wrong" is model-labelled. 0.3.0 has it too.
 
@@ -10,8 +10,10 @@ The tester's table is repaired correctly if the directive omits `phone`. The tes
 
 **Promise.** [semantics.md](../../docs/users/semantics.md): "Two customers who share a phone stay two". A row whose determinant was edited does not vote in its new group, but here a load changed it.
 
-**Suspected cause,** from reading the code. `EntitySeparation.listEntityDeterminants` drops the columns under `prefer latest`, and those are all the phone's dependents, so the two ids count as versions of one entity. The time of B's row then outranks A's, although its address has not changed.
+**Cause.** A row's time ranked its cells in every group that the row was in, also in one that only a wrong key had put it into. The wrong phone also won within its customer, whose other rows then followed it.
 
-**Remedy, not yet tried.** A cell that a write left unchanged does not vote in the group into which that write moved its row.
+**Fix.** `MisplacedRows` finds a loaded key whose group contradicts the row. The key loses its votes, and the row leaves that group without giving or taking a value. [The design](../design/conditions-of-directives.md) has the conditions.
 
-**Test.** `WrongRepairTest.rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet` is an expected failure.
+**Cost.** A feed that gives a customer the phone of a household, but not its address, is reverted, and reaches the review.
+
+**Test.** `WrongRepairTest.rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet`, and in `SelectedValueTest`, `onlyRowOfACustomerGivesNoAddressWithAWrongPhone` and `unchangedCityRefutesAZipOnlyIfOtherMovesHaveTheirCities`.

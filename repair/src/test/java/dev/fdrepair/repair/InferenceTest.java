@@ -13,6 +13,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InferenceTest {
   @Test
@@ -176,13 +178,14 @@ class InferenceTest {
         .containsOnlyKeys("1 tier=silver vote", "2 tier=silver vote");
   }
 
-  @Test
-  void trustedRowIsNotContested() {
+  @ParameterizedTest
+  @CsvSource({"platinum, 0 tier=platinum vote", "silvqr, 1 tier=silver vote"})
+  void trustedRowIsNotContestedUnlessItHasATypo(String trustedTier, String expectedRewrite) {
     var table =
         new TextTable("policy tier feed", "policy -> tier", "trust feed = 'F7' weight 2")
-            .addRows("P silver F1", "P silvqr F7")
+            .addRows("P silver F1", "P " + trustedTier + " F7")
             .addRows(5000, i -> "P" + i + " silver F1");
-    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("0 tier=silvqr vote");
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys(expectedRewrite);
   }
 
   @Test

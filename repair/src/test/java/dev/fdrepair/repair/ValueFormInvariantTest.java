@@ -273,6 +273,18 @@ class ValueFormInvariantTest {
         () -> assertThat(listKeys(table, rows)).as("keys after the pass").doesNotContain("-"));
   }
 
+  @Test
+  void markerAmongManyCategoriesKeepsItsRows() {
+    var table = new VersionedTable("plan fee", "plan -> fee");
+    table.addRows(
+        2000, row -> "%s %d.50".formatted(row < 50 ? "Unknown" : "Plan" + row / 50, 10 + row / 50));
+    table.addRows("Unknown 99.10");
+
+    table.runPass();
+
+    assertThat(table.getRow(2000)).isEqualTo("Unknown 10.50");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Unknown", "N/A"})
   void frequentCategoryThatIsAMarkerKeepsItsRows(String category) {

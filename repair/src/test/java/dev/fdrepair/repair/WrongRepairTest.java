@@ -4,11 +4,11 @@ import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
 import static dev.fdrepair.repair.CustomerTable.NULL;
 import static dev.fdrepair.repair.CustomerTable.getCell;
 import static dev.fdrepair.repair.CustomerTable.with;
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.repair.pass.RepairPass;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Shows the open bugs in which a pass overwrites a correct cell. Each has a file in journal/bugs. A
- * test first asserts that the same table is repaired correctly without the bug's trigger.
+ * Tests the tables in which a pass once overwrote a correct cell. Each has a file in journal/bugs.
+ * A test first asserts that the same table is repaired correctly without the bug's trigger.
  */
 class WrongRepairTest {
   private static final String CUSTOMER_RULE =
@@ -35,60 +35,70 @@ class WrongRepairTest {
   @CsvSource({"false, email phone street zip city", "true, phone", "true, email"})
   void sparseRowWithAnotherCustomersIdKeepsItsBirthDate(boolean isHousemate, String nullColumns) {
     assertThat(repairMistypedId(isHousemate, List.of())).isEqualTo(BIRTH_DATE);
-    expectWrongValue(
-        repairMistypedId(isHousemate, Splitter.on(' ').splitToList(nullColumns)),
-        BIRTH_DATE,
-        OWNER_BIRTH_DATE);
+    assertThat(repairMistypedId(isHousemate, Splitter.on(' ').splitToList(nullColumns)))
+        .isEqualTo(BIRTH_DATE);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"email, phone, street, zip", "email, street, zip"})
   void rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet(String latestColumns) {
     assertThat(repairWrongPhone("")).isEqualTo(STREET);
-    expectWrongValue(
-        repairWrongPhone("prefer latest day for " + latestColumns), STREET, OTHER_STREET);
+    assertThat(repairWrongPhone("prefer latest day for " + latestColumns)).isEqualTo(STREET);
   }
 
   @Test
   void trustedTypoLosesToAHeavierMajority() {
     assertThat(repairTrustedTypo(3)).isEqualTo("Gilford");
-    expectWrongValue(repairTrustedTypo(10), "Gilford", "Giqford");
+    assertThat(repairTrustedTypo(10)).isEqualTo("Gilford");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"N/A", "000-000-0000"})
   void markerInACompositeKeyMergesNoAddresses(String marker) {
     assertThat(repairMarkerPhone(PHONE_RULE, marker)).isEqualTo(STREET);
-    expectWrongValue(repairMarkerPhone("last, " + PHONE_RULE, marker), STREET, OTHER_STREET);
+    assertThat(repairMarkerPhone("last, " + PHONE_RULE, marker)).isEqualTo(STREET);
   }
 
   @Test
   void editedFirstEmailBeatsThreeLoadedNulls() {
     assertThat(repairFirstEmailEdit(3)).isEqualTo(NEW_EMAIL);
-    expectWrongValue(repairFirstEmailEdit(4), NEW_EMAIL, NULL);
+    assertThat(repairFirstEmailEdit(4)).isEqualTo(NEW_EMAIL);
   }
 
   @Test
   void loadedEmailWinsATieWithNullBesideARevertedPhone() {
     assertThat(repairLoadedEmail(false)).isEqualTo(NEW_EMAIL);
-    expectWrongValue(repairLoadedEmail(true), NEW_EMAIL, NULL);
+    assertThat(repairLoadedEmail(true)).isEqualTo(NEW_EMAIL);
   }
 
   @ParameterizedTest
   @CsvSource({"2026-03-01, 20260231", "20260301083000, 20260302083000"})
   void newestBasicDateWins(String oldTime, String unrelatedTime) {
     assertThat(repairBasicDate("2026-03-01", "2026-03-02")).isEqualTo(NEW_EMAIL);
-    expectWrongValue(repairBasicDate(oldTime, unrelatedTime), NEW_EMAIL, OLD_EMAIL);
+    assertThat(repairBasicDate(oldTime, unrelatedTime)).isEqualTo(NEW_EMAIL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0", "protect customer, 1"})
+  void entitiesThatShareAProtectedKeyAbortThePass(String directive, int expectedCount) {
+    CustomerTable customers = createTable(PHONE_RULE, directive);
+    int row = addEntitiesWithOneId(customers);
+    var options = new RepairOptions(RepairPolicy.GUARDED, 0.1, 1);
+
+    assertThat(customers.table.runJob(context -> RepairPass.runFullPass(context, options)))
+        .allSatisfy(result ->
+            assertThat(result.limitBreaches())
+                .hasSize(expectedCount)
+                .allMatch(message -> message.contains(row + " the values of another entity")));
   }
 
   @Test
-  void entitiesThatShareAProtectedKeyStayTwo() {
-    assertThat(repairSharedId("")).isEqualTo(BIRTH_DATE);
-    expectWrongValue(repairSharedId("protect customer"), BIRTH_DATE, OWNER_BIRTH_DATE);
-  }
+  void entitiesThatShareAProtectedKeyStayTwoUnderAnApproximateRule() {
+    var customers = new CustomerTable(0, CUSTOMER_RULE.replace("->", "~>"), "protect customer");
+    customers.addHouseholds(400, 0);
+    int row = addEntitiesWithOneId(customers);
 
-  private static void expectWrongValue(String actual, String expected, String wrongValue) {
-    expectFailure("but was: \"" + wrongValue + '"', () -> assertThat(actual).isEqualTo(expected));
+    assertThat(repairCell(customers, row, "birth")).isEqualTo(BIRTH_DATE);
   }
 
   /** Returns the birth date of a new row that has another customer's id. */
@@ -196,13 +206,11 @@ class WrongRepairTest {
     return repairCell(customers, row, "email");
   }
 
-  /** Returns the birth date of a row that shares only its id with three other rows. */
-  private static String repairSharedId(String directive) {
-    CustomerTable customers = createTable(PHONE_RULE, directive);
+  /** Returns a row that shares only its id with three other rows. */
+  private static int addEntitiesWithOneId(CustomerTable customers) {
     Map<String, String> owner = drawOwner(customers);
     customers.addRows(3, owner);
-    int row = customers.addRows(1, withOtherPerson(drawStranger(customers, owner))).getFirst();
-    return repairCell(customers, row, "birth");
+    return customers.addRows(1, withOtherPerson(drawStranger(customers, owner))).getFirst();
   }
 
   private static Map<String, String> drawOwner(CustomerTable customers) {

@@ -92,6 +92,9 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     int column = repair.column();
     Value oldValue = repair.oldValue();
     Value newValue = repair.newValue();
+    if (row.isRejected(column) && !NullMarkers.isAbsent(rules.getTable(), column, oldValue)) {
+      return 1;
+    }
     boolean isTrusted = repair.getNewSupport().isMoreTrustedThan(repair.support());
     if (!(isTrusted || rules.prefersNewest(column))
         || oldValue == null
@@ -112,7 +115,12 @@ record Confidence(RuleIndex rules, CostFunction costs) {
         isTrusted
             ? repair.getNewSupport().rowCount() <= repair.support().rowCount()
             : repair.time() != Recency.NONE && rules.prefersLatest(column);
-    return isSelected && newValue != null && mayBeDamagedCopy(column, newValue, oldValue)
+    // One row is one observation, however much it is trusted.
+    boolean isSingleTrustedRow =
+        isTrusted && repair.getNewSupport().rowCount() == 1 && !rules.prefersNewest(column);
+    return isSelected
+            && newValue != null
+            && (isSingleTrustedRow || mayBeDamagedCopy(column, newValue, oldValue))
         ? MIN_SELECTED_VARIANT_ERROR_ODDS
         : 0;
   }
@@ -135,6 +143,9 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   private boolean mayBeDamagedCopy(int column, Value value, Value original) {
     ValueModel values = costs.getErrorModel().getValueModel(column);
     return values.isMalformed(value)
+        || (values.getDomain().isFreeText()
+            && ValueSimilarity.isOneKeystrokeApart(value, original)
+            && !values.isEstablished(value))
         || costs.getErrorModel().getLossyCopies().isCopyOfOlderValue(column, value, original)
         || (ValueSimilarity.isSpellingVariant(value, original)
             && !ValueSimilarity.isReformatted(value, original)

@@ -12,7 +12,8 @@ record DecisionModel(
     LossFunction losses,
     CostFunction costs,
     DecisionWriter writer,
-    SharingCosts sharingCosts) {
+    SharingCosts sharingCosts,
+    MisplacedRows misplacedRows) {
   static DecisionModel createModel(
       EngineContext context, TableSample sample, LossFunction losses, ErrorModel errors) {
     RuleIndex rules = context.rules();
@@ -21,6 +22,7 @@ record DecisionModel(
         losses,
         new CostFunction(rules, errors, losses),
         new DecisionWriter(rules, context.rewrites(), losses, sample, errors.getSources()),
-        new SharingCosts(rules, sample));
+        new SharingCosts(rules, sample),
+        new MisplacedRows(rules));
   }
 }

@@ -18,16 +18,21 @@ final class Iterations {
   private final EngineContext context;
   private final Supplier<DecisionModel> model;
   private final ProtectedDetachLimit detachLimit;
+  private final SharedKeyLimit sharedKeyLimit;
   private DecisionList withheldDecisions;
   private Optional<IterationPhase> next = Optional.empty();
   private int iterationIndex;
 
   /** The first count completes {@code model}. */
   Iterations(
-      EngineContext context, Supplier<DecisionModel> model, ProtectedDetachLimit detachLimit) {
+      EngineContext context,
+      Supplier<DecisionModel> model,
+      ProtectedDetachLimit detachLimit,
+      SharedKeyLimit sharedKeyLimit) {
     this.context = context;
     this.model = model;
     this.detachLimit = detachLimit;
+    this.sharedKeyLimit = sharedKeyLimit;
     withheldDecisions = new DecisionList(context.getTable());
   }
 
@@ -115,7 +120,8 @@ final class Iterations {
   VotingIteration.Result holdVote(
       VotingIteration iteration, VotingIteration.Status status, boolean appliesRepairs) {
     withheldDecisions.releaseMemory();
-    VotingIteration.Result result = iteration.decideViolations(status, detachLimit, appliesRepairs);
+    VotingIteration.Result result =
+        iteration.decideViolations(status, detachLimit, sharedKeyLimit, appliesRepairs);
     withheldDecisions = result.withheldDecisions;
     return result;
   }

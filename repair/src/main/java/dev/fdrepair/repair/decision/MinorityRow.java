@@ -3,7 +3,6 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
@@ -20,8 +19,8 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
    * @param row as the {@code MinorityRowReader} has returned it, with its groups
    */
   @Nullable RowEvaluation createEvaluation(
-      ViolatingRow row, CostFunction costs, int maxLookupBatchCount) {
-    row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
+      ViolatingRow row, DecisionModel model, int maxLookupBatchCount) {
+    row.setSourceMask(model.costs().getErrorModel().getSources().findMask(row));
     int start = cells.getFirstEntry(position);
     for (int entry = start, groupIndex = 0; entry < cells.getFirstEntry(position + 1); entry++) {
       groupIndex += entry == start || cells.continuesGroup(entry) ? 0 : 1;
@@ -36,7 +35,7 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
     }
     return row.getViolations().isEmpty()
         ? null
-        : new RowEvaluation(context, costs, row, false, maxLookupBatchCount);
+        : new RowEvaluation(context, model, row, false, maxLookupBatchCount);
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.fdrepair.repair.decision;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -38,7 +37,7 @@ final class MinorityRowBatch {
       List<RetractionCheck.Majority> uncheckedMajorities) {}
 
   private final EngineContext context;
-  private final CostFunction costs;
+  private final DecisionModel model;
   private final DecisionWriter writer;
   private final MinorityCells cells;
   private final int start;
@@ -49,7 +48,7 @@ final class MinorityRowBatch {
     this.context = context;
     this.cells = cells;
     this.start = start;
-    costs = model.costs();
+    this.model = model;
     writer = model.writer();
     outcomes = new Outcome[end - start];
   }
@@ -73,7 +72,7 @@ final class MinorityRowBatch {
    * lookups. The others get their outcome.
    */
   List<RowEvaluation> startSearches(int first, int limit) {
-    int sourceColumn = costs.getErrorModel().getSources().column();
+    int sourceColumn = model.costs().getErrorModel().getSources().column();
     int[] positions = IntStream.range(first, limit).toArray();
     int[] keyColumns = Ints.toArray(context.getTable().getSchema().keyColumns());
     var reader =
@@ -89,7 +88,7 @@ final class MinorityRowBatch {
       RowEvaluation evaluation =
           new MinorityRow(context, cells, position)
               .createEvaluation(
-                  reader.readRowWithGroups(), costs, context.getMaxLookupBatchCount());
+                  reader.readRowWithGroups(), model, context.getMaxLookupBatchCount());
       if (evaluation != null) {
         evaluation.advanceSearch();
         if (evaluation.isComplete()) {

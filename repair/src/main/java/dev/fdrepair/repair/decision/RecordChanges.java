@@ -73,15 +73,20 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   private boolean canFollowChange(Violation violation, Violation.Side side, int leadingColumn) {
     Value value = side.value();
     Value replaced = findReplacedValue(violation, side);
-    if (value == null || replaced == null || isUnrelated(violation, side)) {
+    if (value == null || isUnrelated(violation, side)) {
       return true;
     }
     int column = violation.getColumn();
     ValueModel values = errors.getValueModel(column);
+    if (replaced == null) {
+      // A first unit number is part of an address, but a first email identifies its owner alone.
+      int key = rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
+      return !SharedValues.mayBeExclusive(values, errors.getValueModel(key));
+    }
     if (values.getDomain().isFreeText() || ValueSimilarity.isLossyCopy(value, replaced)) {
       return false;
     }
-    return sharesNarrowerDeterminant(column, leadingColumn)
+    return sharesNarrowerDeterminant(rules, column, leadingColumn)
         || (values.isEstablished(value)
             && (rules.hasPath(column, leadingColumn)
                 || Arrays.equals(
@@ -89,7 +94,7 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   }
 
   /** Whether both columns depend on two determinants, of which one determines fewer columns. */
-  private boolean sharesNarrowerDeterminant(int column, int otherColumn) {
+  static boolean sharesNarrowerDeterminant(RuleIndex rules, int column, int otherColumn) {
     return Arrays.stream(rules.getDeterminantsOf(column))
             .filter(determinant -> Ints.contains(rules.getDependents(determinant), otherColumn))
             .map(rules::getDescendantCount)
@@ -111,7 +116,7 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
    * Under a preference, no row counts as loaded. A write that is later than every insert then shows
    * a change.
    */
-  private static boolean hasReloadedCell(Support support) {
+  static boolean hasReloadedCell(Support support) {
     return support.loadedRowCount() > 0 || support.loads().time() > support.loads().insertTime();
   }
 
@@ -137,10 +142,13 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   private boolean isUnrelated(Violation violation, Violation.Side side) {
     Value value = side.value();
     Value replaced = findReplacedValue(violation, side);
-    return value != null
-        && replaced != null
-        && (!ValueSimilarity.isSpellingVariant(value, replaced)
-            || ValueSimilarity.isRevision(value, replaced));
+    return value != null && replaced != null && areUnrelated(value, replaced);
+  }
+
+  /** Whether {@code value} is no typo, other format or lossy copy of {@code replaced}. */
+  static boolean areUnrelated(Value value, Value replaced) {
+    return !ValueSimilarity.isSpellingVariant(value, replaced)
+        || ValueSimilarity.isRevision(value, replaced);
   }
 
   /** Returns the real value with which {@code side} conflicts, or null. */

@@ -7,6 +7,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.cost.DirectiveTerm;
 import dev.fdrepair.repair.decision.cost.NewValueTerm;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
@@ -54,7 +55,11 @@ final class RowEvaluation {
   /** {@link Parameter#MAX_CHALLENGER_DEFICIT} applies to a majority with more rows. */
   private static final int LARGE_MAJORITY_ROW_COUNT = 256;
 
+  /** The lead of a value that must lose, which is less than that of any row that may win. */
+  private static final double REJECTED_LEAD = -100 * DirectiveTerm.DIRECTIVE_COST;
+
   private final RuleIndex rules;
+  private final MisplacedRows misplacedRows;
   private final InferenceParameters parameters;
   private final CostFunction costs;
   private final MemoryAccount memory;
@@ -66,6 +71,12 @@ final class RowEvaluation {
 
   /** The violations in which the row's value and the conflicting one identify two entities. */
   private List<Violation> separatingViolations = List.of();
+
+  /** Those that would be among them if the row could give up its key. */
+  private List<Violation> inseparableViolations = List.of();
+
+  /** The violations that only a wrong key has brought the row into. */
+  private List<Violation> misplacedViolations = List.of();
 
   private double[] leads;
   private List<Group> requests = List.of();
@@ -84,14 +95,15 @@ final class RowEvaluation {
 
   RowEvaluation(
       EngineContext context,
-      CostFunction costs,
+      DecisionModel model,
       ViolatingRow row,
       boolean allowsReverseLookups,
       int maxLookupBatchCount) {
     rules = context.rules();
     parameters = context.parameters();
     memory = context.memory();
-    this.costs = costs;
+    costs = model.costs();
+    misplacedRows = model.misplacedRows();
     this.row = row;
     this.allowsReverseLookups = allowsReverseLookups;
     this.maxLookupBatchCount = maxLookupBatchCount;
@@ -129,8 +141,24 @@ final class RowEvaluation {
   /** Marks the groups that the row shares with another entity, and returns all its conflicts. */
   private List<Conflict> separateEntities() {
     row.setSharedGroups(List.of());
+    rejectCells();
     List<Conflict> all = listConflicts(_ -> true);
     List<Conflict> separating = costs.getSeparation().listSeparatingConflicts(row, all);
+    inseparableViolations = List.of();
+    if (Iterables.any(separating, this::hasProtectedKey)) {
+      inseparableViolations =
+          separating.stream().filter(this::hasProtectedKey).map(Conflict::getViolation).toList();
+      separating = separating.stream().filter(conflict -> !hasProtectedKey(conflict)).toList();
+    }
+    for (int index = 0; !misplacedViolations.isEmpty() && index < all.size(); index++) {
+      Conflict conflict = all.get(index);
+      if (misplacedViolations.contains(conflict.getViolation())
+          && costs.getSeparation().canLeave(row, conflict.group())
+          && !separating.contains(conflict)) {
+        separating = new ArrayList<>(separating);
+        separating.add(conflict);
+      }
+    }
     if (separating.isEmpty()) {
       separatingViolations = List.of();
       return all;
@@ -138,6 +166,54 @@ final class RowEvaluation {
     separatingViolations = separating.stream().map(Conflict::getViolation).toList();
     row.setSharedGroups(separating.stream().map(Conflict::group).distinct().toList());
     return listConflicts(_ -> true);
+  }
+
+  private boolean hasProtectedKey(Conflict conflict) {
+    return rules.isProtectedKey(conflict.group().getDeterminant());
+  }
+
+  /** Returns the conflict in which {@code repairs} take another entity's value, if any. */
+  @Nullable Conflict findMergingConflict(List<CellRepair> repairs) {
+    for (int index = 0; !inseparableViolations.isEmpty() && index < repairs.size(); index++) {
+      Conflict conflict = repairs.get(index).conflict();
+      if (conflict.violation() != null && inseparableViolations.contains(conflict.violation())) {
+        return conflict;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Finds the cells that a directive favors, but that are errors. Such a cell loses in all groups
+   * of the row, although only one of them may have the evidence.
+   */
+  private void rejectCells() {
+    misplacedViolations = List.of();
+    for (Violation violation : row.getViolations()) {
+      int column = violation.getColumn();
+      Violation.Side own = violation.findSide(row.getValue(column));
+      if (own != null
+          && own.support().isDegraded()
+          && !own.support().hasOnlyCopies()
+          && (rules.prefersLatest(column) || row.isTrusted())) {
+        row.rejectCell(column);
+      }
+      int key = misplacedRows.findWrongKey(row, violation);
+      if (key != RuleIndex.NONE) {
+        row.rejectCell(key);
+        misplacedViolations = new ArrayList<>(misplacedViolations);
+        misplacedViolations.add(violation);
+      }
+    }
+    // A missing value has a time only as part of a record that wins another column.
+    for (int index = 0; row.hasRejectedCell() && index < row.getViolations().size(); index++) {
+      int column = row.getViolations().get(index).getColumn();
+      if (rules.prefersLatest(column)
+          && NullMarkers.isAbsent(rules.getTable(), column, row.getValue(column))
+          && row.getTimeline().getEditTime(column) == 0) {
+        row.rejectCell(column);
+      }
+    }
   }
 
   ViolatingRow getRow() {
@@ -209,7 +285,9 @@ final class RowEvaluation {
     RowTimeline timeline = row.getTimeline();
     int determinant = conflict.group().getDeterminant();
     boolean wasConsistent = timeline.wasConsistent(determinant, conflict.column());
-    if (mayBeDegraded(conflict, timeline.isAccepted(determinant, conflict.column()))) {
+    if (new SelectedValues(rules, costs.getErrorModel())
+            .requiresCheck(conflict.column(), conflict.conflicting(), conflict.own())
+        || mayBeDegraded(conflict, timeline.isAccepted(determinant, conflict.column()))) {
       return true;
     }
     if (exceedsChallengeBound(index)) {
@@ -303,7 +381,7 @@ final class RowEvaluation {
    *     ones itself
    */
   @Nullable Choice findUnambiguousChoice(Consumer<GroupKey> groupsToLoad) {
-    boolean needsVote = false;
+    boolean needsVote = !inseparableViolations.isEmpty();
     for (int index = 0; index < leads.length; index++) {
       Conflict conflict = conflicts.get(index);
       boolean isChallenged = requiresMajorityRows(index);
@@ -312,7 +390,8 @@ final class RowEvaluation {
       }
       needsVote |=
           isChallenged
-              || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column());
+              || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column())
+              || misplacedRows.mayContradictSelectedKey(row, conflict.getViolation());
     }
     if (needsVote
         || plan == null
@@ -411,10 +490,20 @@ final class RowEvaluation {
   }
 
   private void takeResult(RowSearch search) {
-    Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
+    Arrays.setAll(
+        leads,
+        index ->
+            mustLose(conflicts.get(index))
+                ? REJECTED_LEAD
+                : search.computeLead(conflicts.get(index)));
     equalizeSeparatingLeads();
     plan = search.createPlan();
     search.releaseMemory();
+  }
+
+  private boolean mustLose(Conflict conflict) {
+    return row.isRejected(conflict.column())
+        || misplacedViolations.contains(conflict.getViolation());
   }
 
   /** With one lead in all identifiers of a group, one entity wins all of them. */
@@ -556,7 +645,9 @@ final class RowEvaluation {
         row,
         best,
         margin,
-        new Confidence(rules, costs).estimateOldValueProbability(row, best, margin));
+        findMergingConflict(best.repairs()) != null
+            ? 1
+            : new Confidence(rules, costs).estimateOldValueProbability(row, best, margin));
   }
 
   private double computeMargin(Violation violation) {
@@ -581,6 +672,9 @@ final class RowEvaluation {
       Violation.Side conflicting = violation.findConflictingSide(value);
       if (conflicting != null && filter.test(violation)) {
         Violation.Side own = violation.findSide(value);
+        if (own != null && row.isRejected(column)) {
+          own = new Violation.Side(value, own.support().asRejected());
+        }
         result.add(
             new Conflict(
                 violation.getGroup(),

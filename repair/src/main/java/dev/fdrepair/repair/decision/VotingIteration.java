@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
@@ -124,8 +125,12 @@ final class VotingIteration implements AutoCloseable {
     boolean hasViolation = false;
     boolean hasExactViolation = false;
     boolean hasNewChange = false;
+    long[] changeCounts = iteration == 0 ? model.misplacedRows().createChangeCounts() : new long[0];
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
       ViolationSet violations = loadBatch(batch);
+      if (changeCounts.length > 0) {
+        violations.getRows().forEach(row -> model.misplacedRows().countChanges(row, changeCounts));
+      }
       context
           .exchange()
           .getTrace()
@@ -148,7 +153,10 @@ final class VotingIteration implements AutoCloseable {
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
     Supplier<Map<MajoritySamples.Majority, Long>> majorities = samples.shareMajorities(reduction);
+    Supplier<long[]> changeSums =
+        changeCounts.length == 0 ? () -> changeCounts : reduction.addSums(changeCounts);
     supports.getAggregation().sendRequests(reduction, selectedRowCount <= MAX_GATHERED_ROW_COUNT);
+    model.misplacedRows().setChangeCounts(changeSums.get());
     return new Status(
         anyProgress.get(),
         anyViolation.get(),
@@ -161,7 +169,11 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /** Searches, votes and rewrites. Without {@code appliesRepairs}, it withholds every repair. */
-  Result decideViolations(Status status, ProtectedDetachLimit detachLimit, boolean appliesRepairs) {
+  Result decideViolations(
+      Status status,
+      ProtectedDetachLimit detachLimit,
+      SharedKeyLimit sharedKeyLimit,
+      boolean appliesRepairs) {
     var reduction = new ReductionBatch();
     samples.drawSamples(status.sampledMajorities, reduction);
     aggregateSupport(status, reduction);
@@ -216,7 +228,7 @@ final class VotingIteration implements AutoCloseable {
             result.groupsToLoad.addKey(violation.getGroup().getKey());
           }
         }
-        chooseRepairs(evaluated.evaluations, appliesRepairs, pending, result);
+        chooseRepairs(evaluated.evaluations, appliesRepairs, pending, sharedKeyLimit, result);
       }
       rows.close();
       pending.applyRewrites();
@@ -315,30 +327,38 @@ final class VotingIteration implements AutoCloseable {
     context.runInParallel(
         violationList.size(), index -> loadedChanges.markDegradedCopies(violationList.get(index)));
     var recordChanges = new RecordChanges(context.rules(), model.costs().getErrorModel());
-    context.runInParallel(
-        violations.getViolationsByGroup().size(),
-        index -> recordChanges.linkChanges(violations.getViolationsByGroup().get(index)));
+    List<List<Violation>> groups = violations.getViolationsByGroup();
+    context.runInParallel(groups.size(), index -> recordChanges.linkChanges(groups.get(index)));
     List<RowEvaluation> evaluations =
         context.mapInParallel(
             violations.getRows().size(),
             index ->
                 new RowEvaluation(
                     context,
-                    model.costs(),
+                    model,
                     violations.getRows().get(index),
                     true,
                     context.getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
     context.exchange().getTrace().addCount(RoundTrace.Counter.ROWS, waiting.size());
     searches.advanceSearches(waiting, _ -> {});
-    if (status.hasNewChange) {
-      var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
+    var selectedValues = new SelectedValues(context.rules(), model.costs().getErrorModel());
+    boolean hasDirective = selectedValues.hasDirective();
+    if (status.hasNewChange || (hasDirective && !status.rulesWithNewValues.isEmpty())) {
+      var sharedValues = new SharedValues(context.rules(), model.sharingCosts(), selectedValues);
       searches.lookUpGroups(
           sharedValues.listLookups(violationList, status.rulesWithNewValues), waiting);
       sharedValues.markNewValues();
+    }
+    if (hasDirective) {
+      context.runInParallel(groups.size(), index -> selectedValues.rejectValues(groups.get(index)));
+    }
+    if (status.hasNewChange) {
       context.runInParallel(
           violationList.size(),
           index -> loadedChanges.markMajorityChange(violationList.get(index)));
+    }
+    if (status.hasNewChange || hasDirective) {
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
     }
     var batch = new EvaluatedBatch(violations, evaluations);
@@ -358,6 +378,7 @@ final class VotingIteration implements AutoCloseable {
       List<RowEvaluation> evaluations,
       boolean appliesRepairs,
       PendingRewrites pending,
+      SharedKeyLimit sharedKeyLimit,
       Result result) {
     DecisionWriter writer = model.writer();
     List<byte @Nullable []> rewrites =
@@ -379,6 +400,10 @@ final class VotingIteration implements AutoCloseable {
         result.withheldDecisions.addAll(
             writer.listWithheldDecisions(evaluation.getRow(), withheld));
       } else {
+        Conflict merging = evaluation.findMergingConflict(choice.plan().repairs());
+        if (merging != null) {
+          sharedKeyLimit.addMergedRow(evaluation.getRow().getIndex(), merging);
+        }
         writer.recordStates(choice, iteration);
         pending.addRow(Objects.requireNonNull(rewrites.get(index)));
         choice.plan().affectedGroups().forEach(result::addAffectedGroup);

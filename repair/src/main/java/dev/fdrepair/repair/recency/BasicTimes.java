@@ -14,15 +14,20 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Orders the times in the basic form of ISO 8601, such as 20260917 and 20260917T083000Z, among the
- * other times of their column. Such a date is also a number, so it is read as a date only if the
- * column has no other counters.
+ * Orders the times in the basic form of ISO 8601, such as 20260917, 20260917083000 and
+ * 20260917T083000Z, among the other times of their column. Such a date is also a number, so it is
+ * read as a date only if the column has no other counters.
  */
 final class BasicTimes {
   private static final Pattern BASIC_TIME =
       Pattern.compile(
-          "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:T(\\d\\d)(\\d\\d)(?:(\\d\\d)(\\.\\d+)?)?(Z|[+-]\\d\\d(?:\\d\\d)?)?)?");
+          "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:T?(\\d\\d)(\\d\\d)(?:(\\d\\d)(\\.\\d+)?)?(Z|[+-]\\d\\d(?:\\d\\d)?)?)?");
   private static final int DATE_LENGTH = 8;
+
+  /** The digits of a date and time without a T, with minutes and with seconds. */
+  private static final int MINUTE_LENGTH = 12;
+
+  private static final int SECOND_LENGTH = 14;
   private static final int EPOCH_SECOND_LENGTH = 10;
 
   /** Seconds, milliseconds, microseconds and nanoseconds each have three more digits. */
@@ -34,6 +39,8 @@ final class BasicTimes {
   private static final long COUNTER_BIT = 1 << UNIT_COUNT;
   private static final long BASIC_DATE_BIT = COUNTER_BIT << 1;
   private static final long BASIC_TIMESTAMP_BIT = COUNTER_BIT << 2;
+  private static final long COMPACT_MINUTE_BIT = COUNTER_BIT << 3;
+  private static final long COMPACT_SECOND_BIT = COUNTER_BIT << 4;
 
   private BasicTimes() {}
 
@@ -43,8 +50,9 @@ final class BasicTimes {
   static void registerParser(WorkingTable table, Exchange exchange, int column) {
     long forms = exchange.reduceLongs(new long[] {collectForms(table, column)}, (a, b) -> a | b)[0];
     long units = forms & (COUNTER_BIT - 1);
+    // Times that are numbers of one length have their order without a conversion.
     boolean needsConversion =
-        (forms & BASIC_TIMESTAMP_BIT) != 0 || ((forms & BASIC_DATE_BIT) != 0 && units != 0);
+        (forms & BASIC_TIMESTAMP_BIT) != 0 || (forms >= BASIC_DATE_BIT && Long.bitCount(forms) > 1);
     if (needsConversion && (forms & COUNTER_BIT) == 0 && Long.bitCount(units) <= 1) {
       int exponent = units == 0 ? 0 : DIGITS_PER_UNIT * Long.numberOfTrailingZeros(units);
       table.setTimeParser(column, cell -> parseTime(cell).map(time -> scaleTime(time, exponent)));
@@ -80,8 +88,16 @@ final class BasicTimes {
     while (digitCount < bytes.length && bytes[digitCount] >= '0' && bytes[digitCount] <= '9') {
       digitCount++;
     }
-    if (digitCount == DATE_LENGTH && parseTime(cell).isPresent()) {
-      return bytes.length == DATE_LENGTH ? BASIC_DATE_BIT : BASIC_TIMESTAMP_BIT;
+    long timeBit =
+        switch (digitCount) {
+          case DATE_LENGTH -> bytes.length == DATE_LENGTH ? BASIC_DATE_BIT : BASIC_TIMESTAMP_BIT;
+          case MINUTE_LENGTH -> COMPACT_MINUTE_BIT;
+          case SECOND_LENGTH -> COMPACT_SECOND_BIT;
+          default -> 0;
+        };
+    if (timeBit != 0 && BASIC_TIME.matcher(cell.toString()).matches()) {
+      // An impossible date, such as 20260231, is no sign that the other dates are counters.
+      return parseTime(cell).isPresent() ? timeBit : 0;
     }
     if (digitCount == 0 || bytes[0] == '0') {
       return 0;

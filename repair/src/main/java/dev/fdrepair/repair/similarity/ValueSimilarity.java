@@ -193,6 +193,39 @@ public final class ValueSimilarity {
     return isOneKeystrokeApart(left.getBytes(), right.getBytes());
   }
 
+  /**
+   * Whether {@code value} is {@code original} cut off within a word, or with one slip of a key. A
+   * new house number is none, and neither is another single letter, as in Apt 4C, or another
+   * accented one.
+   */
+  public static boolean isMistyped(Value value, Value original) {
+    byte[] bytes = value.getBytes();
+    byte[] originalBytes = original.getBytes();
+    int index = Arrays.mismatch(bytes, originalBytes);
+    if (index == bytes.length && isLetter(bytes, index - 1) && isLetter(originalBytes, index)) {
+      return true;
+    }
+    boolean replacesSingleLetter =
+        bytes.length == originalBytes.length
+            && isLetter(bytes, index)
+            && isLetter(originalBytes, index)
+            && !isLetter(bytes, index - 1)
+            && !isLetter(bytes, index + 1);
+    boolean replacesAccentedLetter =
+        bytes.length == originalBytes.length && bytes[index] < 0 && originalBytes[index] < 0;
+    return isOneKeystrokeApart(bytes, originalBytes)
+        && !replacesSingleLetter
+        && !replacesAccentedLetter
+        && (!isRevision(value, original) || isAlphanumericCode(value));
+  }
+
+  /** Counts the bytes of a non-ASCII character as letters. */
+  private static boolean isLetter(byte[] bytes, int index) {
+    return index >= 0
+        && index < bytes.length
+        && (bytes[index] < 0 || Character.isLetter(bytes[index]));
+  }
+
   /** Whether one value is the other in another notation, or a lossy copy of it. */
   public static boolean isOtherForm(Value left, Value right) {
     return Math.max(left.getLength(), right.getLength()) <= MAX_COMPARED_LENGTH

@@ -92,7 +92,11 @@ public final class ValueDomain {
   /** Whether the values have one format, and are too long or too padded to be amounts. */
   private final boolean isCode;
 
+  /** Whether most values have as many cells as a category needs. */
+  private final boolean hasFrequentValues;
+
   private ValueDomain() {
+    hasFrequentValues = false;
     hasAlphanumerics = false;
     hasNoTags = false;
     hasDigits = false;
@@ -109,6 +113,12 @@ public final class ValueDomain {
   /** Derives the domain from the distinct non-NULL {@code values} of a sample. */
   public ValueDomain(Collection<Value> values, ToIntFunction<Value> cellCounts) {
     categories = findCategories(values, cellCounts);
+    hasFrequentValues =
+        2
+                * values.stream()
+                    .filter(value -> cellCounts.applyAsInt(value) >= MIN_CATEGORY_CELL_COUNT)
+                    .count()
+            > values.size();
     var formats = new LongArrayList(values.size());
     long letterCount = 0;
     long digitCount = 0;
@@ -226,6 +236,11 @@ public final class ValueDomain {
   /** Whether {@code value} is a frequent one of the column's few values. */
   public boolean isCategory(Value value) {
     return categories.contains(value);
+  }
+
+  /** Whether most values have many rows, as categories do, however many values there are. */
+  public boolean hasFrequentValues() {
+    return hasFrequentValues;
   }
 
   /** Whether {@code value} has the length and shape that nearly all values have. */

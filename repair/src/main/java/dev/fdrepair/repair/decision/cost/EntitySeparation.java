@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public final class EntitySeparation {
 
   /** The same for two members of a household, who have fewer columns in which they can differ. */
   private static final double MIN_HOUSEHOLD_DIFFERENCE_COUNT = 2.5;
+
+  /** Rows that share less information than this may agree by chance, as in a state or a gender. */
+  private static final double MIN_AGREEMENT_INFORMATION = 3;
 
   private final RuleIndex rules;
   private final ErrorModel errors;
@@ -67,7 +71,7 @@ public final class EntitySeparation {
         end++;
       }
       if ((end - start > 1 || entityDeterminants[group.getDeterminant()].length > 0)
-          && canLeave(row, group)) {
+          && (canLeave(row, group) || rules.isProtectedKey(group.getDeterminant()))) {
         List<Conflict> found = findSeparatingConflicts(row, conflicts.subList(start, end));
         if (!found.isEmpty()) {
           separating = new ArrayList<>(separating);
@@ -79,7 +83,7 @@ public final class EntitySeparation {
   }
 
   /** A row that this pass has moved into {@code group} has yet to follow its new key. */
-  private boolean canLeave(ViolatingRow row, Group group) {
+  public boolean canLeave(ViolatingRow row, Group group) {
     boolean hasRewritableInput = false;
     for (int input : rules.getInputs(group.getDeterminant())) {
       if (row.getTimeline().findRewrite(input) != null) {
@@ -98,6 +102,7 @@ public final class EntitySeparation {
     boolean hasConfirmedIdentifier = false;
     boolean hasDownstreamDifference = false;
     double differenceCount = 0;
+    int differentColumnCount = 0;
     for (int column : rules.getDependents(group.getDeterminant())) {
       Conflict conflict = Iterables.find(conflicts, other -> other.column() == column, null);
       // The violation of an implied rule waits for that of its first link, so it has no conflict
@@ -117,6 +122,7 @@ public final class EntitySeparation {
           hasDownstreamDifference = true;
           continue;
         }
+        differentColumnCount++;
         boolean isIdentifier = isIdentifier(group.getDeterminant(), column);
         differenceCount +=
             isIdentifier && hasKnownFormat(column, value) && hasKnownFormat(column, other)
@@ -130,15 +136,44 @@ public final class EntitySeparation {
     }
     differenceCount += hasDownstreamDifference ? 0.5 : 0;
     // A directive declares that the values of its column change within one entity.
+    if (identifiers.intStream().allMatch(rules::prefersLatest)) {
+      return List.of();
+    }
+    IntList missing =
+        differentColumnCount < MIN_IDENTIFIER_COUNT || hasChange
+            ? IntList.of()
+            : listMissingIdentifiers(row, group);
     boolean isSeparate =
-        (hasConfirmedIdentifier || identifiers.size() >= MIN_IDENTIFIER_COUNT)
-            && !identifiers.intStream().allMatch(rules::prefersLatest)
-            && (hasOwnKey || outweighsAgreement(row, group, identifiers, differenceCount))
+        (((hasConfirmedIdentifier || identifiers.size() >= MIN_IDENTIFIER_COUNT)
+                    && (hasOwnKey
+                        || outweighsAgreement(
+                            row, group, identifiers, IntList.of(), differenceCount)))
+                || (!missing.isEmpty()
+                    && outweighsAgreement(row, group, identifiers, missing, differenceCount)))
             && !hasCopiedRecord(row, conflicts)
             && !isKeyConfirmed(row, group, identifiers);
     return isSeparate
         ? conflicts.stream().filter(conflict -> identifiers.contains(conflict.column())).toList()
         : List.of();
+  }
+
+  /** Returns the identifiers that cannot be compared, because the row or all others lack them. */
+  private IntList listMissingIdentifiers(ViolatingRow row, Group group) {
+    var missing = new IntArrayList();
+    for (int column : rules.getDependents(group.getDeterminant())) {
+      if (isIdentifier(group.getDeterminant(), column)
+          && !row.hasException(column)
+          && (NullMarkers.isAbsent(rules.getTable(), column, row.getDependentValue(group, column))
+              || (group.getSummary().isViolated(column)
+                  && Iterables.all(
+                      group.getSummary().getColumn(column).topValues(),
+                      other ->
+                          other.value().equals(row.getValue(column))
+                              || NullMarkers.isAbsent(rules.getTable(), column, other.value()))))) {
+        missing.add(column);
+      }
+    }
+    return missing;
   }
 
   /** One wrong key that was copied with its dependents is one difference. */
@@ -205,7 +240,12 @@ public final class EntitySeparation {
   }
 
   private static boolean hasCopy(Conflict conflict) {
-    return conflict.own().support().isDegraded() || conflict.conflicting().support().isDegraded();
+    return isCopy(conflict.own().support()) || isCopy(conflict.conflicting().support());
+  }
+
+  /** A value that another entity has is no copy of the conflicting one. */
+  private static boolean isCopy(Support support) {
+    return support.isDegraded() && support.sharingEvidence() <= 0;
   }
 
   private boolean isWellFormed(int column, Value value) {
@@ -240,7 +280,8 @@ public final class EntitySeparation {
   private boolean isKeyConfirmed(ViolatingRow row, Group group, IntList identifiers) {
     long ownRowCount = countOwnRows(row, group, identifiers);
     for (int input : rules.getInputs(group.getDeterminant())) {
-      boolean isConfirmed = !row.isRewritable(input);
+      boolean isConfirmed =
+          !row.isRewritable(input) && !rules.isProtectedKey(group.getDeterminant());
       for (int upstream : rules.getDeterminantsOf(input)) {
         Group other = row.findKnownGroup(upstream);
         isConfirmed |=
@@ -266,18 +307,24 @@ public final class EntitySeparation {
    * Whether the differences show two entities in spite of the identifiers that they share. Two
    * members of a household share its key, such as a phone, that key's dependents, and often a
    * surname.
+   *
+   * @param missing the identifiers that count as differences, because a row that agrees in nothing
+   *     else cannot show more of them
    */
   private boolean outweighsAgreement(
-      ViolatingRow row, Group group, IntList identifiers, double differenceCount) {
-    if (differenceCount < MIN_HOUSEHOLD_DIFFERENCE_COUNT) {
+      ViolatingRow row, Group group, IntList identifiers, IntList missing, double differenceCount) {
+    if (differenceCount + missing.size() < MIN_HOUSEHOLD_DIFFERENCE_COUNT) {
       return false;
     }
     IntList shared = listSharedIdentifiers(row, group, identifiers);
     int key = rules.getKeyColumns(group.getDeterminant())[0];
     return shared.isEmpty()
-        ? differenceCount >= MIN_DIFFERENCE_COUNT
-        : shared
-            .intStream()
+        ? differenceCount + missing.size() >= MIN_DIFFERENCE_COUNT
+            && (missing.isEmpty()
+                || agreement.measureInformation(
+                        row, row, group, countOwnRows(row, group, identifiers))
+                    < MIN_AGREEMENT_INFORMATION)
+        : IntStream.concat(shared.intStream(), missing.intStream())
             .anyMatch(householdKey ->
                 rules.getDeterminantsWithInput(householdKey).length > 0
                     && !rules.hasPath(householdKey, key)

@@ -501,6 +501,13 @@ public final class Candidate implements RowCells {
           || row.hasException(column)) {
         continue;
       }
+      // The newest value of a violated group may yet be rejected, so the row waits for its vote.
+      if (reference == null
+          && rules.prefersLatest(column)
+          && group.getSummary().getColumn(column).distinctCount() > 1
+          && group.countRows(column, group.getPluralityValue(column)) == 1) {
+        continue;
+      }
       Value expected = reference != null ? reference : group.getPluralityValue(column);
       if (!Objects.equals(expected, getValue(column))) {
         Support own =

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  * until the engine has looked it up. Instances are compared by identity.
  */
 public final class Group {
+  /** The share of a marker's rows that must agree if only its frequency makes it a category. */
+  private static final double MIN_UNIFORM_SHARE = 0.95;
+
   private final int determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
   private int majorityWorker = GroupRows.NO_WORKER;
 
   /** A cache, in which a race only repeats the test. */
-  private @Nullable Boolean hasAbsentKey;
+  private @Nullable Integer absentKeyColumn;
 
   /**
    * Creates a group of {@code determinant}, which is {@link RuleIndex#NONE} for a reverse lookup.
@@ -46,31 +49,46 @@ public final class Group {
 
   /**
    * A marker is a real key if it is a frequent category, such as the plan Unknown, or has the form
-   * of its column's codes, such as 00000, and many rows agree on all its dependents.
+   * of its column's codes, such as 00000, and many rows agree on all its dependents. A category is
+   * always a real part of a composite key.
    */
-  private boolean isConfirmedKey(ValueDomain domain) {
-    Value value = key.values().getFirst();
-    return getRowCount() > 0
-        && (domain.isCategory(value)
+  private boolean isConfirmedKey(ValueDomain domain, Value value) {
+    if (domain.isCategory(value) && key.values().size() > 1) {
+      return true;
+    }
+    boolean isUsual =
+        domain.isCategory(value)
             || (domain.isFixedWidthCode(value)
-                && CharMatcher.inRange('0', '9').matchesAllOf(value.toString())))
+                && CharMatcher.inRange('0', '9').matchesAllOf(value.toString()));
+    return getRowCount() > 0
+        && (isUsual || domain.hasFrequentValues())
         && getSummary().columns().stream()
-            .allMatch(counts -> counts.topValues().isEmpty() || counts.hasClearPlurality());
+            .allMatch(counts ->
+                counts.topValues().isEmpty()
+                    || (counts.hasClearPlurality() && (isUsual || isNearlyUniform(counts))));
+  }
+
+  private static boolean isNearlyUniform(ColumnSummary counts) {
+    return counts.topValues().getFirst().rowCount() >= MIN_UNIFORM_SHARE * counts.rowCount();
   }
 
   /**
-   * Whether the key is one cell that {@linkplain NullMarkers#isAbsent identifies nothing}. The
-   * group must be known.
+   * Returns a column whose cell in the key {@linkplain NullMarkers#isAbsent identifies nothing}, or
+   * {@link RuleIndex#NONE}. The group must be known.
    */
-  public boolean hasAbsentKey(RuleIndex rules) {
-    Boolean result = hasAbsentKey;
+  public int findAbsentKeyColumn(RuleIndex rules) {
+    Integer result = absentKeyColumn;
     if (result == null) {
+      result = RuleIndex.NONE;
       int[] columns = rules.getKeyColumns(determinant);
-      result =
-          columns.length == 1
-              && NullMarkers.isAbsent(rules.getTable(), columns[0], key.values().getFirst());
-      result = result && !isConfirmedKey(rules.getTable().getDomain(columns[0]));
-      hasAbsentKey = result;
+      for (int index = 0; index < columns.length; index++) {
+        Value value = key.values().get(index);
+        if (NullMarkers.isAbsent(rules.getTable(), columns[index], value)
+            && !isConfirmedKey(rules.getTable().getDomain(columns[index]), value)) {
+          result = columns[index];
+        }
+      }
+      absentKeyColumn = result;
     }
     return result;
   }

@@ -164,6 +164,16 @@ public final class RuleIndex {
         .toList();
   }
 
+  /** Whether no pass changes an input of {@code determinant}, which has several dependents. */
+  public boolean isProtectedKey(int determinant) {
+    for (int input : inputs[determinant]) {
+      if (isRewritable(input)) {
+        return false;
+      }
+    }
+    return dependents[determinant].length > 1;
+  }
+
   /** Returns the dependents of the rules that are not {@linkplain ImpliedRules subsumed}. */
   public int[] getDependents(int determinant) {
     return dependents[determinant];
@@ -281,6 +291,10 @@ public final class RuleIndex {
   /** Whether {@code prefer latest} names the column. */
   public boolean prefersLatest(int column) {
     return preferences[column] instanceof RuleSet.PreferLatest;
+  }
+
+  public boolean hasTrustWeights() {
+    return !table.getRuleSet().trusts().isEmpty();
   }
 
   /** Whether {@code column} is an input or the dependent of a rule. */

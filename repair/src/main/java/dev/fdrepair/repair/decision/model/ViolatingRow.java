@@ -46,6 +46,7 @@ public final class ViolatingRow implements RowCells {
 
   private @Nullable Long2ObjectMap<@Nullable Group> reverseLookups;
   private List<Group> sharedGroups = List.of();
+  private @Nullable BitSet rejectedColumns;
   private long sourceMask;
   private long primaryKeyHash;
   private boolean hasReverseLookup;
@@ -134,6 +135,11 @@ public final class ViolatingRow implements RowCells {
     return reverseLookups.get(key);
   }
 
+  /** Whether {@code trust} gives the row more than one vote. */
+  public boolean isTrusted() {
+    return rules.hasTrustWeights() && rules.getTable().getWeight(index) > 1;
+  }
+
   public long getSourceMask() {
     return sourceMask;
   }
@@ -161,6 +167,22 @@ public final class ViolatingRow implements RowCells {
 
   public void setSharedGroups(List<Group> groups) {
     sharedGroups = groups;
+  }
+
+  /** Whether the cell is an error that must lose its votes, although a directive favors it. */
+  public boolean isRejected(int column) {
+    return rejectedColumns != null && rejectedColumns.get(column);
+  }
+
+  public void rejectCell(int column) {
+    if (rejectedColumns == null) {
+      rejectedColumns = new BitSet();
+    }
+    rejectedColumns.set(column);
+  }
+
+  public boolean hasRejectedCell() {
+    return rejectedColumns != null;
   }
 
   /** Whether a violating group of {@code determinant} has selected the row. */
@@ -350,7 +372,9 @@ public final class ViolatingRow implements RowCells {
         Support.Edits.of(
             timeline.isNewEdit(column) ? 1 : 0,
             0,
-            rules.prefersNewest(column) ? timeline.getRecency(column) : Recency.NONE),
+            rules.prefersNewest(column) && !isRejected(column)
+                ? timeline.getRecency(column)
+                : Recency.NONE),
         Support.Loads.NONE,
         timeline.findRewrite(column) == null
             ? Support.RowStates.NONE
@@ -397,7 +421,7 @@ public final class ViolatingRow implements RowCells {
 
   /**
    * Under {@code prefer latest} a NULL is a gap, unless it is part of a record that wins another
-   * column.
+   * column with the same determinants.
    */
   private long getLastChangeTime(int determinant, int column) {
     if (rules.getPreference(column) instanceof RuleSet.PreferLatest
@@ -407,6 +431,8 @@ public final class ViolatingRow implements RowCells {
         Value value = getValue(violation.getColumn());
         if (violation.getGroup().getDeterminant() == determinant
             && rules.getPreference(violation.getColumn()) instanceof RuleSet.PreferLatest
+            && Arrays.equals(
+                rules.getDeterminantsOf(column), rules.getDeterminantsOf(violation.getColumn()))
             && value != null
             && value.equals(violation.getGroup().getPluralityValue(violation.getColumn()))
             && violation.getGroup().getSummary().getColumn(violation.getColumn()).distinctCount()

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Violation {
   /** A value, or NULL, with the evidence for it. */
-  public record Side(@Nullable Value value, Support support) {}
+  public record Side(@Nullable Value value, Support support) {
+    /** Returns the value of a side that is not NULL. */
+    public Value getValue() {
+      return Objects.requireNonNull(value);
+    }
+  }
 
   /**
    * The result of the vote.
@@ -138,6 +143,26 @@ public final class Violation {
 
   public void replaceSupport(Side side, Support support) {
     sides.set(sides.indexOf(side), new Side(side.value(), support));
+  }
+
+  /** Makes {@code side} an error, which no directive selects and which ranks last. */
+  public void rejectSide(Side side) {
+    sides.remove(side);
+    sides.add(new Side(side.value(), side.support().asRejected()));
+  }
+
+  /** Rejects {@code copy}. It confirms {@code original}, which takes its time and its rank. */
+  public void rejectCopy(Side copy, Side original) {
+    Support support = original.support();
+    long time = Math.max(support.time(), copy.support().time());
+    int rank = Math.min(sides.indexOf(copy), sides.indexOf(original));
+    sides.remove(original);
+    sides.add(
+        rank,
+        new Side(
+            original.value(),
+            support.withEdits(new Support.Edits(support.editCount(), support.editMask(), time))));
+    rejectSide(copy);
   }
 
   /**

@@ -1,0 +1,200 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.repair.count.ValueAggregate;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.RowTimeline;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
+import dev.fdrepair.repair.table.NullMarkers;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows that a load has given another entity's key, while their dependents still are those
+ * of their own. The time of such a row says nothing about that entity, so under {@code prefer
+ * latest} the row neither gives nor takes a value there, and its key is not selected. Thread-safe
+ * once {@link #setChangeCounts} has returned.
+ */
+final class MisplacedRows {
+  private final RuleIndex rules;
+
+  /** The key columns whose changes mostly come with the dependents of the new key. */
+  private final BitSet maintainedKeys = new BitSet();
+
+  MisplacedRows(RuleIndex rules) {
+    this.rules = rules;
+  }
+
+  /** Returns two counters for each column, or none if no directive needs them. */
+  long[] createChangeCounts() {
+    boolean isNeeded = false;
+    for (int column = 0; column < rules.getColumnCount(); column++) {
+      isNeeded |= isLatestKey(column);
+    }
+    return new long[isNeeded ? 2 * rules.getColumnCount() : 0];
+  }
+
+  /** Counts the keys of {@code row} that a directive selects, as consistent or contradicted. */
+  void countChanges(ViolatingRow row, long[] changeCounts) {
+    var counted = new BitSet();
+    for (Violation violation : row.getViolations()) {
+      int column = violation.getColumn();
+      if (isLatestKey(column)
+          && !counted.get(column)
+          && isLoaded(row.getTimeline().getHistory(column))
+          && rules.isPreferredValue(violation.getGroup(), column, row.getValue(column))
+          && !isOnlyValue(violation.getGroup(), column, row.getValue(column))) {
+        counted.set(column);
+        boolean isContradicted =
+            Iterables.any(row.getViolations(), other -> findForeignKey(row, other) == column);
+        if (isContradicted || hasNewDependent(row.getTimeline(), column)) {
+          changeCounts[2 * column + (isContradicted ? 1 : 0)]++;
+        }
+      }
+    }
+  }
+
+  private boolean hasNewDependent(RowTimeline timeline, int key) {
+    return Arrays.stream(rules.getDeterminantsWithInput(key))
+        .flatMap(determinant -> Arrays.stream(rules.getDependents(determinant)))
+        .anyMatch(column -> timeline.getHistory(column).isNew());
+  }
+
+  /** Takes the sums of {@link #countChanges} over all rows of the first vote. */
+  void setChangeCounts(long[] changeCounts) {
+    for (int column = 0; 2 * column < changeCounts.length; column++) {
+      maintainedKeys.set(
+          column, changeCounts[2 * column] >= Math.max(1, changeCounts[2 * column + 1]));
+    }
+  }
+
+  /**
+   * Returns the key column that has misplaced {@code row} in {@code violation}, or {@link
+   * RuleIndex#NONE}. A feed may also change a department and leave its manager to the pass, so a
+   * dependent without a directive refutes only a key whose dependents the feeds maintain.
+   */
+  int findWrongKey(ViolatingRow row, Violation violation) {
+    boolean isLatest = rules.prefersLatest(violation.getColumn());
+    if (!isLatest && maintainedKeys.isEmpty()) {
+      return RuleIndex.NONE;
+    }
+    int column = findForeignKey(row, violation);
+    return column != RuleIndex.NONE
+            && (isLatest || maintainedKeys.get(column))
+            && (row.getTimeline().getHistory(column).changes().isEmpty()
+                || hasOtherAcceptedValue(violation, row.getValue(violation.getColumn())))
+        ? column
+        : RuleIndex.NONE;
+  }
+
+  /** Whether a directive may select a key that the row's cell in {@code violation} contradicts. */
+  boolean mayContradictSelectedKey(ViolatingRow row, Violation violation) {
+    for (int key : rules.getKeyColumns(violation.getGroup().getDeterminant())) {
+      if (rules.prefersLatest(key) && isLoaded(row.getTimeline().getHistory(key))) {
+        int column = violation.getColumn();
+        return findUnrelatedValue(violation.getGroup(), column, row.getValue(column)) != null;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the loaded key column without which the row would not be in {@code violation}. */
+  private int findForeignKey(ViolatingRow row, Violation violation) {
+    RowTimeline timeline = row.getTimeline();
+    Group group = violation.getGroup();
+    int column = violation.getColumn();
+    for (int key : rules.getKeyColumns(group.getDeterminant())) {
+      CellHistory history = timeline.getHistory(key);
+      if (isLoaded(history)
+          && timeline.findRewrite(key) == null
+          && timeline.findRewrite(column) == null
+          && !violation.getRule().isApproximate()
+          && (history.changes().isEmpty()
+              ? hasOtherUpstreamKey(row, key, violation)
+              : !timeline.getHistory(column).isNew()
+                  || (rules.prefersLatest(column)
+                      && group.countRows(column, row.getValue(column)) == 1))
+          && findUnrelatedValue(group, column, row.getValue(column)) != null) {
+        return key;
+      }
+    }
+    return RuleIndex.NONE;
+  }
+
+  /**
+   * Whether the entity of a new row has another value of {@code key} in at least as many rows, and
+   * only that entity's rows have the row's value in {@code violation}.
+   */
+  private boolean hasOtherUpstreamKey(ViolatingRow row, int key, Violation violation) {
+    int column = violation.getColumn();
+    for (Violation upstream : row.getViolations()) {
+      if (upstream.getColumn() != key) {
+        continue;
+      }
+      Group entity = upstream.getGroup();
+      long ownRowCount = entity.countRows(key, row.getValue(key));
+      ValueAggregate other = findOtherValue(entity, key, row.getValue(key));
+      if (other != null
+          && other.rowCount() >= ownRowCount
+          && violation.getGroup().countRows(column, row.getValue(column)) <= ownRowCount
+          && !(Ints.contains(rules.getDependents(entity.getDeterminant()), column)
+              && entity.countRows(column, row.getValue(column)) <= ownRowCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the last pass left the group with another value than {@code value}. */
+  private static boolean hasOtherAcceptedValue(Violation violation, @Nullable Value value) {
+    Violation.Side own = violation.findSide(value);
+    return (own == null || own.support().states().acceptedCount() == 0)
+        && Iterables.any(
+            violation.getSides(), side -> !side.equals(own) && mayBeAccepted(side.support()));
+  }
+
+  private static boolean mayBeAccepted(Support support) {
+    return support.states().acceptedCount() > 0 || support.readRowCount() == 0;
+  }
+
+  /** Returns the most frequent other real value, unless {@code value} is missing or its variant. */
+  private @Nullable Value findUnrelatedValue(Group group, int column, @Nullable Value value) {
+    ValueAggregate other = findOtherValue(group, column, value);
+    return value != null
+            && other != null
+            && !NullMarkers.isMissingValue(rules.getTable(), column, value)
+            && RecordChanges.areUnrelated(value, other.value())
+        ? other.value()
+        : null;
+  }
+
+  private boolean isOnlyValue(Group group, int column, @Nullable Value value) {
+    return findOtherValue(group, column, value) == null;
+  }
+
+  private @Nullable ValueAggregate findOtherValue(Group group, int column, @Nullable Value value) {
+    return Iterables.find(
+        group.getSummary().getColumn(column).topValues(),
+        aggregate ->
+            !aggregate.value().equals(value)
+                && NullMarkers.isRealValue(rules.getTable(), column, aggregate.value()),
+        null);
+  }
+
+  private boolean isLatestKey(int column) {
+    return rules.prefersLatest(column) && rules.getDeterminantsWithInput(column).length > 0;
+  }
+
+  private static boolean isLoaded(CellHistory history) {
+    return history.isNew()
+        && (history.getOrigin() == CellOrigin.LOAD || history.getOrigin() == CellOrigin.INSERT);
+  }
+}

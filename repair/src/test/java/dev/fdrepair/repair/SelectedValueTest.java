@@ -1,0 +1,313 @@
+package dev.fdrepair.repair;
+
+import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
+import static dev.fdrepair.repair.CustomerTable.NULL;
+import static dev.fdrepair.repair.CustomerTable.getCell;
+import static dev.fdrepair.repair.CustomerTable.with;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.Decision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests which values {@code prefer latest} and {@code trust} select, and which they must not. */
+class SelectedValueTest {
+  private static final String LATEST = "prefer latest day for email, phone, street, zip, birth";
+  private static final String TRUST = "trust feed = 'HQ' weight 3";
+  private static final String OLD_DAY = "2026-03-01";
+  private static final List<String> RECORD_COLUMNS =
+      Splitter.on(' ').splitToList("customer first last birth email phone street zip city");
+
+  private CustomerTable customers = new CustomerTable(0);
+
+  @ParameterizedTest
+  @CsvSource({
+    "street, 17 Garcordal Ave, 17 Garcondal Ave",
+    "street, 17 Garcordal Ave, 17 GARCORDAL AVE",
+    "street, 17 Garcordal Ave, 17 Garcor",
+    "email, ann.lee7@example.com, ann.lee7@examgle.com",
+    "phone, 617-555-0142, 617-555-0742",
+    "phone, 617-555-0142, 6175550142",
+    "zip, 07940, 07960"
+  })
+  void newestDamagedCopyLosesAndReachesTheReview(String column, String original, String copy) {
+    for (boolean hasHistory : new boolean[] {false, true}) {
+      createTable(LATEST);
+      Map<String, String> record = with(drawOldCustomer(), column, original);
+      List<Integer> rows = addRowsWithNewest(3, record, hasHistory, column, copy);
+
+      assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+      assertRecord(rows, record);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "street, 12 Harbor Rd, 14 Harbor Rd",
+    "street, 12 Harbor Rd Apt 4B, 12 Harbor Rd Apt 4C",
+    "street, 12 Harbor Rd Apt 4, 12 Harbor Rd",
+    "street, 17 GARCORDAL AVE, 17 Garcordal Ave",
+    "email, ann.lee7@examgle.com, ann.lee7@example.com",
+    "phone, 617-555-01a2, 617-555-0142",
+    "birth, 1984-10-16, 1985-10-16"
+  })
+  void newestRevisionOrCorrectionWins(String column, String original, String revision) {
+    createTable(LATEST);
+    Map<String, String> record = with(drawOldCustomer(), column, original);
+    List<Integer> rows = addRowsWithNewest(3, record, true, column, revision);
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, column, revision));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EDIT, 1", "LOAD, 2"})
+  void similarValueWinsIfAClientOrASecondRowConfirmsIt(CellOrigin origin, int writeCount) {
+    createTable(LATEST);
+    Map<String, String> record = with(drawOldCustomer(), "phone", "617-555-0142");
+    List<Integer> rows = customers.addRows(5, record);
+    customers.table.runPass();
+    for (int row : rows.subList(0, writeCount)) {
+      customers.writeCells(origin, row, "phone", "617-555-0742", "day", NEWEST_DAY);
+    }
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, "phone", "617-555-0742"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"617-555-0142, 617-555-0742", "617-555-0742, 617-555-0142"})
+  void housematesTellAPhoneFromItsTypo(String olderPhone, String newerPhone) {
+    createTable(LATEST);
+    Map<String, String> household =
+        with(customers.drawHousehold(), "phone", "617-555-0142", "day", OLD_DAY);
+    customers.addRows(4, customers.drawCustomer(household));
+    Map<String, String> record = customers.drawCustomer(household);
+    List<Integer> rows =
+        addRowsWithNewest(2, with(record, "phone", olderPhone), false, "phone", newerPhone);
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void typoOfANewValueGivesThatValueItsTime() {
+    createTable(LATEST);
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = customers.addRows(6, record);
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.get(0), "street", "9 Cove St", "day", "2026-12-30");
+    customers.writeCells(CellOrigin.LOAD, rows.get(1), "street", "9 Cove St", "day", "2026-12-30");
+    customers.writeCells(CellOrigin.LOAD, rows.get(2), "street", "9 Cpve St", "day", NEWEST_DAY);
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, "street", "9 Cove St"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"last, Dalton, Dakton", "last, Dalton, DALTON", "birth, 1984-10-16, 1984-19-16"})
+  void trustedDamagedCopyLosesAndReachesTheReview(String column, String original, String copy) {
+    createTable(TRUST);
+    Map<String, String> record = with(drawOldCustomer(), column, original);
+    List<Integer> rows = new ArrayList<>(customers.addRows(2, record));
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ")));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.getLast(), column, copy);
+
+    assertThat(customers.table.runPass()).singleElement().matches(SelectedValueTest::needsReview);
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void unrelatedValueOfOneTrustedRowWinsAndReachesTheReview() {
+    createTable(TRUST);
+    Map<String, String> record = with(drawOldCustomer(), "first", "Karen");
+    List<Integer> rows = customers.addRows(2, record);
+    customers.addRows(1, with(record, "feed", "HQ", "first", "Priya"));
+
+    assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+    assertRecord(rows, with(record, "first", "Priya"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"email, true", "email, false", "street, true", "phone, true", "phone, false"})
+  void newestValueOfAnotherEntityLoses(String column, boolean hasHistory) {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> ownerRows = customers.addRows(3, owner);
+    List<Integer> rows = addRowsWithNewest(3, record, hasHistory, column, getCell(owner, column));
+
+    assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+    assertRecord(rows, record);
+    assertRecord(ownerRows, owner);
+  }
+
+  @Test
+  void newestEmailOfAnotherEntityFillsNoGap() {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    Map<String, String> record = with(drawOldCustomer(), "email", NULL);
+    customers.addRows(2, owner);
+    List<Integer> rows = addRowsWithNewest(2, record, true, "email", getCell(owner, "email"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void entitiesMayExchangeTheirValues() {
+    createTable(LATEST);
+    Map<String, String> left = drawOldCustomer();
+    Map<String, String> right = drawOldCustomer();
+    List<Integer> leftRows = customers.addRows(3, left);
+    List<Integer> rightRows = addRowsWithNewest(3, right, true, "email", getCell(left, "email"));
+    customers.writeCells(
+        CellOrigin.LOAD, leftRows.getFirst(), "email", getCell(right, "email"), "day", NEWEST_DAY);
+
+    customers.table.runPass();
+
+    assertRecord(leftRows, with(left, "email", getCell(right, "email")));
+    assertRecord(rightRows, with(right, "email", getCell(left, "email")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyRowOfACustomerGivesNoAddressWithAWrongPhone(boolean hasMoved) {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> ownerRows = customers.addRows(3, owner);
+    List<Integer> rows = addRowsWithNewest(1, record, true, "phone", getCell(owner, "phone"));
+    if (hasMoved) {
+      record = with(record, "street", customers.drawStreet());
+      customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "street", getCell(record, "street"));
+    }
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+    assertRecord(ownerRows, owner);
+  }
+
+  @Test
+  void customerMayJoinAnotherHousehold() {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> ownerRows = customers.addRows(3, owner);
+    List<Integer> rows = customers.addRows(3, record);
+    customers.table.runPass();
+    for (String column : List.of("phone", "street", "zip", "city")) {
+      record = with(record, column, getCell(owner, column));
+    }
+    writeRecord(rows.getFirst(), record);
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+    assertRecord(ownerRows, owner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unchangedCityRefutesAZipOnlyIfOtherMovesHaveTheirCities(boolean hasCities) {
+    createTable(LATEST);
+    List<List<Integer>> movers = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      movers.add(customers.addRows(2, with(drawOldCustomer(), "zip", "80110", "city", "Oldham")));
+    }
+    Map<String, String> record = with(drawOldCustomer(), "zip", "80110", "city", "Oldham");
+    customers.addRows(12, with(drawOldCustomer(), "zip", "93527", "city", "Newport"));
+    List<Integer> rows = addRowsWithNewest(3, record, true, "zip", "93527");
+    for (List<Integer> mover : movers) {
+      customers.writeCells(CellOrigin.LOAD, mover.getFirst(), "zip", "93527", "day", NEWEST_DAY);
+      if (hasCities) {
+        customers.writeCells(CellOrigin.LOAD, mover.getFirst(), "city", "Newport");
+      }
+    }
+
+    customers.table.runPass();
+
+    assertRecord(rows, hasCities ? record : with(record, "zip", "93527", "city", "Newport"));
+    assertThat(customers.table.getCell(movers.getFirst().getLast(), "city")).isEqualTo("Newport");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"email, ann.lee7@example.com", "zip, 07960"})
+  void missingStreetWinsWithNeitherAnEmailNorATypo(String column, String value) {
+    createTable(LATEST);
+    Map<String, String> record = with(drawOldCustomer(), "zip", "07940");
+    List<Integer> rows = addRowsWithNewest(3, record, true, column, value);
+    customers.writeCells(CellOrigin.LOAD, rows.getLast(), "street", NULL);
+
+    customers.table.runPass();
+
+    assertThat(rows.stream().map(row -> customers.table.getCell(row, "street")))
+        .containsOnly(getCell(record, "street"));
+  }
+
+  private void createTable(String directive) {
+    customers =
+        new CustomerTable(
+            0,
+            "customer -> first, last, birth, email, phone, street, zip",
+            "phone -> street, zip",
+            "zip -> city",
+            directive);
+    customers.addHouseholds(300, 0);
+  }
+
+  private Map<String, String> drawOldCustomer() {
+    return with(customers.drawCustomer(), "day", OLD_DAY, "feed", "north");
+  }
+
+  /**
+   * Adds rows, of which the last is the newest and has {@code value}.
+   *
+   * @param hasHistory whether a pass accepts all rows before a load changes the last one
+   */
+  private List<Integer> addRowsWithNewest(
+      int rowCount, Map<String, String> record, boolean hasHistory, String column, String value) {
+    List<Integer> rows = customers.addRows(hasHistory ? rowCount : rowCount - 1, record);
+    if (hasHistory) {
+      customers.table.runPass();
+      customers.writeCells(CellOrigin.LOAD, rows.getLast(), column, value, "day", NEWEST_DAY);
+    } else {
+      rows.addAll(customers.addRows(1, with(record, column, value, "day", NEWEST_DAY)));
+    }
+    return rows;
+  }
+
+  /** Loads the cells of {@code record} that differ from those of {@code row}, as the newest. */
+  private void writeRecord(int row, Map<String, String> record) {
+    List<String> assignments = new ArrayList<>(List.of("day", NEWEST_DAY));
+    for (String column : RECORD_COLUMNS) {
+      if (!customers.table.getCell(row, column).equals(getCell(record, column))) {
+        assignments.addAll(List.of(column, getCell(record, column)));
+      }
+    }
+    customers.writeCells(CellOrigin.LOAD, row, assignments.toArray(String[]::new));
+  }
+
+  private void assertRecord(List<Integer> rows, Map<String, String> record) {
+    assertThat(rows.stream().map(row -> customers.getCells(row, RECORD_COLUMNS)))
+        .containsOnly(RECORD_COLUMNS.stream().map(column -> getCell(record, column)).toList());
+  }
+
+  private static boolean needsReview(Decision decision) {
+    return decision.confidence() < 0.7;
+  }
+}
