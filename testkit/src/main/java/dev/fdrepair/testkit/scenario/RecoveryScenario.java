@@ -120,7 +120,12 @@ public final class RecoveryScenario {
 
   private void runPhases() {
     runSteps(/* areAllNodesUp= */ true);
-    List<Integer> nodes = new ArrayList<>(cluster.getShardMap().listNodes());
+    // Otherwise few seeds would promote the controller beside intact shards.
+    List<Integer> nodes =
+        new ArrayList<>(
+            random.nextBoolean()
+                ? cluster.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP)
+                : cluster.getShardMap().listNodes());
     Collections.shuffle(nodes, random);
     int survivor = nodes.getLast();
     List<Integer> lostNodes = nodes.subList(0, 2);
