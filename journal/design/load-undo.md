@@ -73,8 +73,23 @@ The rows that have outvoted a group can be deleted before the undo, by a client,
 The first version took a deleted row's recorded cells for the loaded ones. A row that a pass had corrected then voted for the correction, and the undo reverted other rows' repairs.
 A random run showed it as a dry run whose counts differed from those of its undo. The logs now supply the values from before the passes.
 
+## Chained rules
+
+The rule is that an undo reverts the rewrites that a pass would not have made without the load. The log has only a cell's last vote, so that rule cannot be evaluated exactly, and each
+[tester's case](../bugs/load-undo-keeps-effects-of-chained-rules.md) was a place where the approximation had kept a rewrite. It now errs in the other direction wherever the log is silent, because the next pass repeats a right repair,
+whereas a cleared key or an unopposed wrong value stays for good.
+
+| Option | Why not, or why |
+|---|---|
+| Repeat the later passes without the load | Exact, but needs their snapshots, and takes as long as all of them |
+| Count the rows that support a rewrite today | Needs no history, but scans the table, and reverts every old repair whose voters have since been deleted |
+| Subtract only the votes that existed at the pass's commit | A row that was deleted between a dry run and its apply has voted all the same, so a wrong value would stay |
+| **Count a vote in every group that the row can have been in** | Chosen |
+
+`ChainedRulesUndoTest` needs no model of the votes: a repaired table has no conflict, so undoing the loads since then must restore it exactly. Its first eight seeds all failed after three of the tester's cases had been fixed one by one.
+
 ## Limits
 
 - A class that only a chain of several rules connects to the load's row is not followed.
-- Rewrites that the load caused by deleting a majority, and NULLs in other rows, stay.
+- Rewrites that the load caused by deleting a majority stay.
 - A large load into an empty shard has no record, so its deleted rows count as no votes.

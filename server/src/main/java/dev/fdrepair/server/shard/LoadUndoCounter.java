@@ -26,7 +26,8 @@ final class LoadUndoCounter {
       } else if (reason == RewriteReason.UNDO_DELETE && !entry.key().equals(lastRestoredKey)) {
         lastRestoredKey = entry.key();
         rows.setRestoredRows(rows.getRestoredRows() - 1).setSkippedRows(rows.getSkippedRows() + 1);
-      } else if (reason == RewriteReason.UNDO || reason == RewriteReason.UNDO_UPDATE) {
+      } else if (entry.isLogged()
+          && (reason == RewriteReason.UNDO || reason == RewriteReason.UNDO_UPDATE)) {
         counts
             .setRestoredCells(counts.getRestoredCells() - 1)
             .setSkippedCells(counts.getSkippedCells() + 1);

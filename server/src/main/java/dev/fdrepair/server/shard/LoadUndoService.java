@@ -113,20 +113,29 @@ final class LoadUndoService {
     };
   }
 
+  /** Returns the load to undo, and all later ones. */
+  static List<LoadStatus> listLoads(LoadUndo request, long loadOperationId) {
+    // A controller of 0.3.0 lists no loads, so the writes of undone ones would protect their cells.
+    if (request.getLoadsCount() == 0 && request.getUndoneLoadIdsCount() > 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a later load has been undone, and the controller's leader runs an earlier release than this shard; repeat the undo once all nodes are upgraded");
+    }
+    return request.getLoadsCount() == 0
+        ? List.of(new LoadStatus(loadOperationId, List.of(), false, Set.of()))
+        : request.getLoadsList().stream()
+            .map(load ->
+                new LoadStatus(
+                    load.getOperationId(),
+                    load.getUndoIdsList(),
+                    load.getIsUndone(),
+                    Set.copyOf(load.getUndoneFilesList())))
+            .toList();
+  }
+
   private static UndoneLoad openLoad(ShardTable table, OperationAttempt undo) {
     LoadUndo request = undo.getReview().getLoadUndo();
-    // A node of 0.3.0 lists no loads, so that each later write protects its cell.
-    List<LoadStatus> loads =
-        request.getLoadsCount() == 0
-            ? List.of(new LoadStatus(undo.getSourceOperationId(), List.of(), false, Set.of()))
-            : request.getLoadsList().stream()
-                .map(load ->
-                    new LoadStatus(
-                        load.getOperationId(),
-                        load.getUndoIdsList(),
-                        load.getIsUndone(),
-                        Set.copyOf(load.getUndoneFilesList())))
-                .toList();
+    List<LoadStatus> loads = listLoads(request, undo.getSourceOperationId());
     return new UndoneLoad(
         table.store(),
         new UndoneLoad.Request(

@@ -67,10 +67,9 @@ public final class ReviewPatches {
       for (int index : entryIndexes) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
-        long markerPosition = log.getMarkerPosition();
         if (row == null || hasChangedDeterminant(row, rewrite, log, isDryRun, new BitSet())) {
           skippedCount++;
-        } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
+        } else if (!isDryRun && isRestorable(row, rewrite, log)) {
           sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
@@ -203,18 +202,18 @@ public final class ReviewPatches {
   private boolean restoresCell(
       MergedRow row, CellRewrite rewrite, RewriteLog log, BitSet visitedColumns) {
     return decisions.containsRewrite(rewrite)
-        && isRestorable(row, rewrite, log.getMarkerPosition())
+        && isRestorable(row, rewrite, log)
         && (visitedColumns.get(rewrite.column())
             || !hasChangedDeterminant(row, rewrite, log, /* isDryRun= */ false, visitedColumns));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */
-  private static boolean isRestorable(MergedRow row, CellRewrite rewrite, long markerPosition) {
+  private static boolean isRestorable(MergedRow row, CellRewrite rewrite, RewriteLog log) {
     return TableSnapshot.isInEffect(row, rewrite)
-        && (!row.isWrittenAfter(rewrite.column(), markerPosition)
+        && (!TableSnapshot.isReplaced(row, rewrite, log)
             || (row.getHistory().isLastWriteRewritten(rewrite.column())
                 && row.getHistory()
-                    .isRewriteOf(rewrite.column(), rewrite.oldValue(), markerPosition)));
+                    .isRewriteOf(rewrite.column(), rewrite.oldValue(), log.getMarkerPosition())));
   }
 
   private CellRewrite createRestoration(CellRewrite rewrite) {

@@ -312,9 +312,7 @@ public final class TableSnapshot {
       for (int index = 0; index < entryCount; index++) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = findRowWithHistory(rewrite.key());
-        if (row != null
-            && isInEffect(row, rewrite)
-            && !row.isWrittenAfter(rewrite.column(), log.getMarkerPosition())) {
+        if (row != null && isInEffect(row, rewrite) && !isReplaced(row, rewrite, log)) {
           sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(invertRewrite(rewrite));
           restoredCount++;
@@ -336,6 +334,18 @@ public final class TableSnapshot {
     return rewrite.exception() == null
         && row.getCellHistory(rewrite.column()).exception() == null
         && Objects.equals(row.getValue(rewrite.column()), rewrite.newValue());
+  }
+
+  /**
+   * Whether the cell has got its value from a write or an undo after {@code rewrite}. The undo of a
+   * load can have restored the rewrite's new value, and then its old one is that load's.
+   */
+  public static boolean isReplaced(MergedRow row, CellRewrite rewrite, RewriteLog log) {
+    long position = log.getMarkerPosition();
+    return row.isWrittenAfter(rewrite.column(), position)
+        || (!log.hasLegacyFormat()
+            && row.getHistory().isChangedAfter(rewrite.column(), position)
+            && !row.getHistory().isRewriteOf(rewrite.column(), rewrite.oldValue(), position));
   }
 
   private static CellRewrite invertRewrite(CellRewrite rewrite) {

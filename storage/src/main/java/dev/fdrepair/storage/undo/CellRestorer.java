@@ -119,7 +119,8 @@ final class CellRestorer {
         skippedCellCount++;
       } else {
         retractedColumns.set(column);
-        if (!Objects.equals(value, cell.oldValue())) {
+        // A pass can have restored the value, and its undo must not write the load's again.
+        if (!Objects.equals(value, cell.oldValue()) || isRewritten(column)) {
           entries.put(
               column,
               UndoEntries.createEntry(
@@ -178,6 +179,10 @@ final class CellRestorer {
     return columns;
   }
 
+  private boolean isRewritten(int column) {
+    return rewrites.stream().anyMatch(later -> later.rewrite().column() == column);
+  }
+
   private @Nullable ExemptionMark findException(int column) {
     return row.getHistory().hasException() ? row.getCellHistory(column).exception() : null;
   }
@@ -205,13 +210,35 @@ final class CellRestorer {
             .forEach(causes::set);
         if (spreadCells.contains(new LoggedCell(later.pass().log().getOperationId(), column))
             || load.getDependencies().stream()
-                .anyMatch(dependency -> followsFrom(later.rewrite(), dependency, causes))) {
+                .anyMatch(dependency -> followsFrom(later.rewrite(), dependency, causes))
+            || consequences.stream().anyMatch(other -> isPartOfMove(later, other))) {
           consequences.add(later);
           retractedColumns.set(column);
         }
       }
     }
     return consequences;
+  }
+
+  /**
+   * A row can have voted in other groups before a pass cleared its key, and the log has only the
+   * result. The rewrites of the columns that the key determines therefore stay or go with it.
+   */
+  private boolean isPartOfMove(LaterRewrite later, LaterRewrite move) {
+    if (!later.pass().equals(move.pass())
+        || !move.rewrite().reason().isRepair()
+        || move.rewrite().reason() == RewriteReason.VOTE) {
+      return false;
+    }
+    var columns = new BitSet();
+    columns.set(move.rewrite().column());
+    for (int count = 0; count < columns.cardinality(); ) {
+      count = columns.cardinality();
+      load.getDependencies().stream()
+          .filter(dependency -> dependency.hasDeterminantIn(columns))
+          .forEach(dependency -> columns.set(dependency.dependent()));
+    }
+    return columns.get(later.rewrite().column());
   }
 
   /** Whether the snapshot of {@code pass} precedes all later changes of a cell of the load. */
@@ -225,10 +252,12 @@ final class CellRestorer {
   }
 
   private static boolean followsFrom(CellRewrite rewrite, Dependency dependency, BitSet columns) {
-    return (rewrite.reason() == RewriteReason.VOTE || rewrite.reason() == RewriteReason.RESOLVE)
-        ? dependency.dependent() == rewrite.column() && dependency.hasDeterminantIn(columns)
-        : dependency.determinant().contains(rewrite.column())
-            && columns.get(dependency.dependent());
+    boolean isVote =
+        rewrite.reason() == RewriteReason.VOTE || rewrite.reason() == RewriteReason.RESOLVE;
+    return (dependency.dependent() == rewrite.column() && dependency.hasDeterminantIn(columns))
+        || (!isVote
+            && dependency.determinant().contains(rewrite.column())
+            && columns.get(dependency.dependent()));
   }
 
   /** Reverts the cell's latest rewrites for as long as they are {@code consequences}. */

@@ -15,7 +15,16 @@ public record Dependency(List<Integer> determinant, int dependent) {
 
   /** Identifies a group of this rule together with one dependent value, on every shard alike. */
   long hashGroupValue(IntFunction<@Nullable Value> determinantCells, @Nullable Value value) {
-    long hash = Hashes.combineHashes(dependent, hashCell(value));
+    return addDeterminant(Hashes.combineHashes(dependent, hashCell(value)), determinantCells);
+  }
+
+  /** Like {@link #hashGroupValue}, for the group with any value. */
+  long hashGroup(IntFunction<@Nullable Value> determinantCells) {
+    return addDeterminant(Hashes.mixBits(~dependent), determinantCells);
+  }
+
+  private long addDeterminant(long seed, IntFunction<@Nullable Value> determinantCells) {
+    long hash = seed;
     for (int column : determinant) {
       hash =
           Hashes.combineHashes(

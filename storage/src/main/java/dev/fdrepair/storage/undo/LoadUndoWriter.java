@@ -172,13 +172,16 @@ public final class LoadUndoWriter {
             keepsRow ? List.of() : listChangedCells(change),
             spreadCells,
             isReplacement && writesUnloggedEntries ? load.getCommit().time() : 0)) {
+      if (!entry.isLogged() && !writesUnloggedEntries) {
+        continue;
+      }
       sizeCheck.recordRestoration(
           row,
           UndoEntries.createEntry(
               key, entry.column(), entry.newValue(), entry.oldValue(), entry.reason(), 0));
       writer.addRewrite(entry);
       hasUpdate |= entry.reason() == RewriteReason.UNDO_UPDATE;
-      restoredCellCount++;
+      restoredCellCount += entry.isLogged() ? 1 : 0;
       revertedRewriteCount += entry.reason() == RewriteReason.UNDO ? 1 : 0;
     }
     skippedCellCount += restorer.getSkippedCellCount();

@@ -6,17 +6,14 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.CellRewrite;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one shard's rewrites that spread a load's values: the load put the new value into the row's
@@ -47,8 +44,7 @@ final class SpreadFinder {
   /** One cell of a row in one pass's log. */
   record LoggedCell(long operationId, int column) {}
 
-  /** {@code lead} is the number of cells by which the new value outnumbered the old one. */
-  private record Candidate(List<Value> key, LoggedCell rewrite, long lead, long[] groupValues) {}
+  private record Candidate(List<Value> key, LoggedCell rewrite, List<VoteGroups.Winner> winners) {}
 
   /**
    * {@code supportCounter} sums the counts of {@link SupportCounter} over all shards, for each
@@ -60,19 +56,21 @@ final class SpreadFinder {
   }
 
   Result findRewrites() {
-    load.forEachLaterVote(this::addCandidate);
+    load.forEachLaterRewrite(this::addCandidate);
     resolveCandidates();
     return new Result(spreadByKey, supportByKey);
   }
 
-  private void addCandidate(UndoneLoad.LaterLog later, CellRewrite vote) {
-    RewriteLog log = later.log();
-    long[] groupValues = load.hashGroupValues(later, vote);
-    long lead = countVotes(vote, vote.newValue()) - Math.max(1, countVotes(vote, vote.oldValue()));
+  private void addCandidate(VoteGroups votes) {
+    RewriteLog log = votes.pass().log();
+    List<VoteGroups.Winner> winners = votes.listWinners();
     candidates.add(
         new Candidate(
-            vote.key(), new LoggedCell(log.getOperationId(), vote.column()), lead, groupValues));
-    for (long groupValue : groupValues) {
+            votes.rewrite().key(),
+            new LoggedCell(log.getOperationId(), votes.rewrite().column()),
+            winners));
+    for (VoteGroups.Winner winner : winners) {
+      long groupValue = winner.groupValue();
       indexesByHash.putIfAbsent(groupValue, indexesByHash.size());
       indexesByHash.putIfAbsent(SupportCounter.hashCopies(groupValue), indexesByHash.size());
       indexesByHash.putIfAbsent(
@@ -90,16 +88,21 @@ final class SpreadFinder {
             : supportCounter.apply(indexesByHash.keySet().toLongArray());
     LongUnaryOperator counter = hash -> counts[indexesByHash.get(hash)];
     for (Candidate candidate : candidates) {
-      for (long groupValue : candidate.groupValues()) {
+      for (VoteGroups.Winner winner : candidate.winners()) {
+        long groupValue = winner.groupValue();
         long loadedCount = counter.applyAsLong(groupValue);
+        long ownCopyCount =
+            counter.applyAsLong(
+                SupportCounter.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
+        // Those of the pass's own copies that exceed the other cells are from its earlier rounds,
+        // and have voted.
         long copyCount =
             counter.applyAsLong(SupportCounter.hashCopies(groupValue))
-                - counter.applyAsLong(
-                    SupportCounter.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
+                - Math.min(ownCopyCount, winner.otherCellCount());
         if (loadedCount == 0) {
           continue;
         }
-        long missingCount = candidate.lead() - loadedCount - copyCount;
+        long missingCount = winner.lead() - loadedCount - copyCount;
         if (missingCount <= 0 || countRemovedSupport(candidate, groupValue) >= missingCount) {
           spreadByKey.put(candidate.key(), candidate.rewrite());
         } else {
@@ -123,13 +126,6 @@ final class SpreadFinder {
                 && entry.classId() == candidate.rewrite().operationId()
                 && entry.decisionId() == groupValue)
         .mapToLong(CellRewrite::spreadEditTime)
-        .sum();
-  }
-
-  private static long countVotes(CellRewrite vote, @Nullable Value value) {
-    return vote.explanation().topValues().stream()
-        .filter(count -> Objects.equals(count.value(), value))
-        .mapToLong(ValueCount::count)
         .sum();
   }
 }

@@ -11,12 +11,14 @@ import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +42,13 @@ public final class SupportCounter {
     var counts = new HashCounts(load.getFiles());
     try (var deletedRows = new ChangeIndex(load.getFiles())) {
       load.forEachChange(new SupportCounter(load, counts, deletedRows)::addLoadedRow, () -> {});
-      load.forEachLaterVote((later, vote) -> {
-        for (long groupValue : load.hashGroupValues(later, vote)) {
-          counts.add(hashCopies(groupValue), 1);
-          counts.add(hashCopiesOfPass(groupValue, later.log().getOperationId()), 1);
+      load.forEachLaterRewrite(votes -> {
+        if (votes.rewrite().reason() == RewriteReason.VOTE) {
+          for (VoteGroups.Winner winner : votes.listWinners()) {
+            counts.add(hashCopies(winner.groupValue()), 1);
+            counts.add(
+                hashCopiesOfPass(winner.groupValue(), votes.pass().log().getOperationId()), 1);
+          }
         }
       });
     } catch (RuntimeException failure) {
@@ -96,10 +101,16 @@ public final class SupportCounter {
                     column,
                     _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time())))
                 .orElse(null);
-    addVotes(
-        dependencies,
-        column -> isRewritten(row, column) ? row.getValue(column) : loadedCells.apply(column),
-        loadedCells);
+    List<IntFunction<@Nullable Value>> versions = new ArrayList<>(List.of(loadedCells));
+    dependencies.stream()
+        .flatMap(dependency -> dependency.determinant().stream())
+        .filter(row.getHistory()::hasChanges)
+        .flatMap(column -> row.getCellHistory(column).changes().stream())
+        .mapToLong(CellChange::time)
+        .filter(time -> time > load.getCommit().time())
+        .distinct()
+        .forEach(time -> versions.add(column -> findValueAt(row, column, time)));
+    addVotes(dependencies, versions, loadedCells);
   }
 
   /** The record has no history, so the logs tell which of the row's values are those of passes. */
@@ -125,23 +136,32 @@ public final class SupportCounter {
         .forEach(
             cell -> loadedValues.putIfAbsent(cell.column(), Optional.ofNullable(cell.oldValue())));
     loadedValues.forEach(rewrittenValues::putIfAbsent);
-    addVotes(
-        dependencies,
-        column -> rewrittenValues.getOrDefault(column, Optional.empty()).orElse(null),
-        column -> loadedValues.getOrDefault(column, Optional.empty()).orElse(null));
+    IntFunction<@Nullable Value> loadedCells =
+        column -> loadedValues.getOrDefault(column, Optional.empty()).orElse(null);
+    List<IntFunction<@Nullable Value>> versions = new ArrayList<>();
+    versions.add(loadedCells);
+    versions.add(column -> rewrittenValues.getOrDefault(column, Optional.empty()).orElse(null));
+    // Undos can have inserted the row again, and reverted the loads that had moved it before its
+    // deletion.
+    MergedRow restoredRow = load.getSnapshot().findRowWithHistory(key);
+    if (restoredRow != null) {
+      versions.add(restoredRow::getValue);
+    }
+    addVotes(dependencies, versions, loadedCells);
   }
 
-  /**
-   * The groups of a pass are those after its own rewrites, so they differ from the loaded cells.
-   */
+  /** The row can have voted in the group of each of its {@code versions} since the load. */
   private void addVotes(
       List<Dependency> dependencies,
-      IntFunction<@Nullable Value> determinantCells,
+      List<IntFunction<@Nullable Value>> versions,
       IntFunction<@Nullable Value> loadedCells) {
     for (Dependency dependency : dependencies) {
-      counts.add(
-          dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())),
-          1);
+      Value value = loadedCells.apply(dependency.dependent());
+      versions.stream()
+          .flatMapToLong(cells ->
+              LongStream.of(dependency.hashGroupValue(cells, value), dependency.hashGroup(cells)))
+          .distinct()
+          .forEach(groupValue -> counts.add(groupValue, 1));
     }
   }
 
@@ -156,11 +176,6 @@ public final class SupportCounter {
       deletedRows.finish();
     }
     return deletedRows.findChange(PrimaryKey.of(key));
-  }
-
-  private static boolean isRewritten(MergedRow row, int column) {
-    return row.getHistory().hasChanges(column)
-        && row.getCellHistory(column).getOrigin().isMadeByPass();
   }
 
   /** Returns the cell's value at the logical {@code time}, as far as its history has it. */

@@ -5,8 +5,6 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.CellChange;
-import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.change.RowChange;
 import dev.fdrepair.storage.change.RowChangeLog;
@@ -16,15 +14,15 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.log.RewriteLog;
-import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -39,6 +37,8 @@ public final class UndoneLoad {
   private final RowChangeLog changes;
   private final WriteStamp commit;
   private final Supplier<List<LaterLog>> laterLogs = Suppliers.memoize(this::openLaterLogs);
+  private final Supplier<Map<Long, Long>> loadTimesByUndoTime =
+      Suppliers.memoize(this::indexLoadTimes);
 
   /** The retained snapshots of the operations since the load, the earliest first. */
   private final List<TableSnapshot> laterSnapshots;
@@ -171,44 +171,42 @@ public final class UndoneLoad {
     }
   }
 
-  /** Passes on each later rewrite that gave a dependent cell the value of its group. */
-  void forEachLaterVote(BiConsumer<LaterLog, CellRewrite> action) {
+  /** Passes on each rewrite of a later repair. */
+  void forEachLaterRewrite(Consumer<VoteGroups> action) {
     for (LaterLog later : getLaterLogs()) {
       for (int index = 0, count = later.log().getEntryCount(); index < count; index++) {
         LogEntry entry = later.log().getEntry(index);
         if (!entry.superseded()
-            && entry.rewrite().reason() == RewriteReason.VOTE
+            && entry.rewrite().reason().isRepair()
             && entry.rewrite().isLogged()) {
-          action.accept(later, entry.rewrite());
+          action.accept(new VoteGroups(this, later, entry.rewrite()));
         }
       }
     }
   }
 
-  /** Returns the groups in which the row of {@code vote} got its new value, if they are known. */
-  long[] hashGroupValues(LaterLog later, CellRewrite vote) {
-    MergedRow row = findLastRow(vote.key());
-    if (row == null) {
-      return new long[0];
-    }
-    return getDependencies().stream()
-        .filter(dependency -> dependency.dependent() == vote.column())
-        .mapToLong(dependency ->
-            dependency.hashGroupValue(
-                column -> findValueBeforeWrites(row, column, later.time()), vote.newValue()))
-        .toArray();
+  /**
+   * Returns the latest state of the row that {@code pass} has seen. If that has been deleted, it
+   * searches the retained snapshots, and then takes the key's current row, which an undo can have
+   * inserted without its history.
+   */
+  @Nullable MergedRow findRowOfPass(List<Value> key, LaterLog pass) {
+    MergedRow current = snapshot.findRowWithHistory(key);
+    return Stream.concat(
+            Stream.ofNullable(current),
+            laterSnapshots.reversed().stream()
+                .flatMap(rows -> Stream.ofNullable(rows.findRowWithHistory(key))))
+        .filter(row -> row.getHistory().getInsertPosition() <= pass.log().getMarkerPosition())
+        .findFirst()
+        .orElse(current);
   }
 
   /**
-   * Returns the row at the marker. For a deleted row, which can have voted before, it searches the
-   * retained snapshots.
+   * Whether an undo at {@code time} has reverted a load that followed {@code pass}. The two cancel
+   * out, but the history of a row that another undo has inserted again has only the second.
    */
-  @Nullable MergedRow findLastRow(List<Value> key) {
-    MergedRow row = snapshot.findRowWithHistory(key);
-    for (int index = laterSnapshots.size() - 1; row == null && index >= 0; index--) {
-      row = laterSnapshots.get(index).findRowWithHistory(key);
-    }
-    return row;
+  boolean isUndoOfLoadAfter(long time, LaterLog pass) {
+    return loadTimesByUndoTime.get().getOrDefault(time, 0L) > pass.time();
   }
 
   /**
@@ -223,14 +221,16 @@ public final class UndoneLoad {
         .orElse(null);
   }
 
-  private static @Nullable Value findValueBeforeWrites(MergedRow row, int column, long time) {
-    Value value = row.getValue(column);
-    if (row.getHistory().hasChanges(column)) {
-      for (CellChange change : row.getCellHistory(column).changes()) {
-        value = change.time() > time && !change.origin().isMadeByPass() ? change.oldValue() : value;
-      }
+  private Map<Long, Long> indexLoadTimes() {
+    Map<Long, Long> timesByOperation = changes.listPatchesAfter(commit.position());
+    Map<Long, Long> loadTimes = new HashMap<>();
+    for (LoadStatus later : getLaterLoads()) {
+      later.undoIds().stream()
+          .flatMap(undoId -> Stream.ofNullable(timesByOperation.get(undoId)))
+          .forEach(undoTime ->
+              loadTimes.put(undoTime, changes.getLoadCommit(later.operationId()).time()));
     }
-    return value;
+    return loadTimes;
   }
 
   private boolean includesFile(int file) {

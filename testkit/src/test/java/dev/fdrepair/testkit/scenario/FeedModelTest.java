@@ -16,7 +16,6 @@ import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.ChangeScan;
 import dev.fdrepair.client.table.Key;
-import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -25,6 +24,7 @@ import dev.fdrepair.core.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,42 +43,25 @@ import org.junit.jupiter.params.provider.MethodSource;
  * with a copy that follows the changes.
  *
  * <p>The keys that start with a digit follow {@link KeyModel}, and no rule concerns them. The
- * others are in groups of the rule, whose two original rows the feeds' rows can outvote.
+ * others follow {@link GroupModel}.
  */
 class FeedModelTest {
   private static final int KEY_COUNT = 10;
   private static final int MAX_FILE_COUNT = 3;
   private static final int STEP_COUNT = 70;
-  private static final int ORIGINAL_ROW_COUNT = 2;
-  private static final int FEED_ROW_COUNT = 5;
+  private static final int MAX_GROUP_COUNT = 3;
   private static final List<String> FEED_COLUMNS =
-      List.of("id", "op", "zip", "city", "lsn", "note", "amount");
+      List.of("id", "op", "zip", "city", "state", "lsn", "note", "amount");
   private static final String UNCHANGED = "?";
 
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
   private final Map<String, KeyModel> keys = new TreeMap<>();
   private final NavigableMap<Integer, Set<Integer>> remainingFilesByLoad = new TreeMap<>();
-  private final List<Group> groups = new ArrayList<>();
+  private final List<GroupModel> groups = new ArrayList<>();
   private final Map<String, Map<String, String>> copy = new TreeMap<>();
   private SplittableRandom random;
   private Table table;
   private int step;
-
-  /** A zip, to which one file of a load has added rows with the wrong city. */
-  private static final class Group {
-    final String zip;
-    final int load;
-    final int file;
-    boolean hasFeedRows = true;
-    boolean isSpread;
-    boolean isFirstRowWritten;
-
-    Group(String zip, int load, int file) {
-      this.zip = zip;
-      this.load = load;
-      this.file = file;
-    }
-  }
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("feed.seeds", 6));
@@ -90,8 +73,11 @@ class FeedModelTest {
     random = new SplittableRandom(seed);
     fixture.admin.createTable(
         TABLE,
-        Schema.of(List.of("id", "zip", "city", "lsn", "note", "amount"), List.of("id"), List.of()));
-    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+        Schema.of(
+            List.of("id", "zip", "city", "state", "lsn", "note", "amount"),
+            List.of("id"),
+            List.of()));
+    fixture.admin.setRules(TABLE, "zip -> city\ncity -> state\nprotect zip");
     table = fixture.client.openTable(TABLE);
     ChangeCursor cursor = table.fetchCursor();
     for (step = 0; step < STEP_COUNT; step++) {
@@ -114,7 +100,13 @@ class FeedModelTest {
         assertThat(table.get(Key.of(id)).map(FeedModelTest::readCells).orElse(null))
             .isEqualTo(model.getCells());
       });
-      assertThat(rows).as("the groups at step %d", step).isEqualTo(listGroupRows());
+      groups.forEach(group ->
+          group
+              .listRows()
+              .forEach((id, cells) ->
+                  assertThat(rows.remove(id)).as("%s at step %d", id, step).isEqualTo(cells)));
+      assertThat(rows).as("the other rows at step %d", step).isEmpty();
+      deleteTiedGroups();
     }
   }
 
@@ -157,31 +149,15 @@ class FeedModelTest {
         String id = Integer.toString(random.nextInt(KEY_COUNT));
         var event = new KeyModel.Event(file, random.nextInt(5) == 0, drawCells(options));
         List<String> row =
-            new ArrayList<>(List.of(id, event.isDeletion() ? "d" : "u", UNCHANGED, UNCHANGED));
+            new ArrayList<>(
+                List.of(id, event.isDeletion() ? "d" : "u", UNCHANGED, UNCHANGED, UNCHANGED));
         KeyModel.COLUMNS.forEach(column -> row.add(event.cells().getOrDefault(column, UNCHANGED)));
         rowsByFile.get(file).add(row);
         eventsById.put(id, event);
       }
     }
-    boolean addsGroup = !options.isUpdateOnly() && random.nextInt(3) == 0;
-    int groupFile = random.nextInt(fileCount);
-    String zip = "zip" + step;
-    if (addsGroup) {
-      table.writeAll(
-          IntStream.range(0, ORIGINAL_ROW_COUNT)
-              .mapToObj(index ->
-                  Mutation.put(Key.of(zip + " original " + index))
-                      .set("zip", zip)
-                      .set("city", "right " + zip))
-              .toList());
-      for (int index = 0; index < FEED_ROW_COUNT; index++) {
-        rowsByFile
-            .get(groupFile)
-            .add(
-                List.of(
-                    zip + " feed " + index, "u", zip, "wrong " + zip, "1", UNCHANGED, UNCHANGED));
-      }
-    }
+    Map<GroupModel, Integer> filesByGroup =
+        options.isUpdateOnly() ? Map.of() : addGroupRows(rowsByFile);
     int load =
         fixture
             .client
@@ -191,9 +167,39 @@ class FeedModelTest {
     Multimaps.asMap(eventsById)
         .forEach((id, events) -> getModel(id).applyLoad(load, events, options));
     remainingFilesByLoad.put(load, new TreeSet<>(IntStream.range(0, fileCount).boxed().toList()));
-    if (addsGroup) {
-      groups.add(new Group(zip, load, groupFile));
+    filesByGroup.forEach((group, file) -> group.addFile(new GroupModel.FeedFile(step, load, file)));
+  }
+
+  /** Adds rows of some groups to one of the files each, and returns those files. */
+  private Map<GroupModel, Integer> addGroupRows(List<List<List<String>>> rowsByFile) {
+    if (groups.size() < MAX_GROUP_COUNT) {
+      var group = new GroupModel("zip" + step);
+      group.listOriginalIds().forEach(id -> table.put(Key.of(id), group.createCells(false, false)));
+      groups.add(group);
     }
+    Map<GroupModel, Integer> filesByGroup = new LinkedHashMap<>();
+    for (GroupModel group : groups) {
+      if (random.nextBoolean()) {
+        int file = random.nextInt(rowsByFile.size());
+        filesByGroup.put(group, file);
+        Map<String, String> cells = group.createCells(true, true);
+        for (String id : group.listFeedIds(step)) {
+          rowsByFile
+              .get(file)
+              .add(
+                  List.of(
+                      id,
+                      "u",
+                      cells.get("zip"),
+                      cells.get("city"),
+                      cells.get("state"),
+                      "1",
+                      UNCHANGED,
+                      UNCHANGED));
+        }
+      }
+    }
+    return filesByGroup;
   }
 
   private static LoadRequest createRequest(KeyModel.Options options) {
@@ -228,11 +234,7 @@ class FeedModelTest {
   private void repairTable() {
     checkCommitted(
         fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
-    for (Group group : groups) {
-      if (group.hasFeedRows) {
-        group.isSpread = true;
-      }
-    }
+    groups.forEach(GroupModel::repairRows);
   }
 
   /** Deletes a feed's rows, or confirms the value that they have spread. */
@@ -240,14 +242,14 @@ class FeedModelTest {
     if (groups.isEmpty()) {
       return;
     }
-    Group group = groups.get(random.nextInt(groups.size()));
-    if (random.nextBoolean() && group.hasFeedRows) {
-      IntStream.range(0, FEED_ROW_COUNT)
-          .forEach(index -> table.delete(Key.of(group.zip + " feed " + index)));
-      group.hasFeedRows = false;
-    } else if (group.isSpread) {
-      table.put(Key.of(group.zip + " original 0"), Map.of("city", "wrong " + group.zip));
-      group.isFirstRowWritten = true;
+    GroupModel group = groups.get(random.nextInt(groups.size()));
+    if (random.nextBoolean()) {
+      group.deleteVotingRows().forEach(id -> table.delete(Key.of(id)));
+    } else if (group.isSpread()) {
+      table.put(
+          Key.of(group.listOriginalIds().getFirst()),
+          Map.of("city", group.createCells(true, true).get("city")));
+      group.confirmFirstCity();
     }
   }
 
@@ -272,34 +274,15 @@ class FeedModelTest {
                 Set.copyOf(IntStream.range(0, MAX_FILE_COUNT).boxed().toList()), remainingFiles));
     keys.values().forEach(model -> model.undoFiles(load, undoneFiles));
     remainingFilesByLoad.values().removeIf(Set::isEmpty);
-    for (Group group : List.copyOf(groups)) {
-      if (group.load == load && files.contains(group.file)) {
-        assertThat(table.get(Key.of(group.zip + " original 0")).orElseThrow().getText("city"))
-            .isEqualTo((group.isFirstRowWritten ? "wrong " : "right ") + group.zip);
-        assertThat(table.get(Key.of(group.zip + " original 1")).orElseThrow().getText("city"))
-            .isEqualTo("right " + group.zip);
-        // The next pass would have to break a tie.
-        IntStream.range(0, ORIGINAL_ROW_COUNT)
-            .forEach(index -> table.delete(Key.of(group.zip + " original " + index)));
-        groups.remove(group);
-      }
-    }
+    groups.forEach(group -> group.undoFiles(load, files));
   }
 
-  private Map<String, Map<String, String>> listGroupRows() {
-    Map<String, Map<String, String>> rows = new TreeMap<>();
-    for (Group group : groups) {
-      String city = (group.isSpread ? "wrong " : "right ") + group.zip;
-      for (int index = 0; index < ORIGINAL_ROW_COUNT; index++) {
-        rows.put(group.zip + " original " + index, Map.of("zip", group.zip, "city", city));
-      }
-      for (int index = 0; group.hasFeedRows && index < FEED_ROW_COUNT; index++) {
-        rows.put(
-            group.zip + " feed " + index,
-            Map.of("zip", group.zip, "city", "wrong " + group.zip, "lsn", "1"));
-      }
-    }
-    return rows;
+  private void deleteTiedGroups() {
+    groups.stream()
+        .filter(GroupModel::hasTie)
+        .flatMap(group -> group.listRows().keySet().stream())
+        .forEach(id -> table.delete(Key.of(id)));
+    groups.removeIf(GroupModel::hasTie);
   }
 
   private KeyModel getModel(String id) {

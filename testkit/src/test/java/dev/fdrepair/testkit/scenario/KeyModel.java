@@ -2,7 +2,6 @@ package dev.fdrepair.testkit.scenario;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -135,10 +134,9 @@ final class KeyModel {
         && (cells == null) == (loads.get(load).before.cells == null)) {
       writes.removeIf(write -> write.author == load && write.isWholeRow);
     } else if (cells != null && state.cells == null) {
-      // A row that only a discarded event inserts is the load's too.
-      writes.add(
-          Iterables.indexOf(writes, write -> write.author == load),
-          new Write(load, true, Set.copyOf(COLUMNS)));
+      // A row that only a discarded event inserts is the load's too, and is newer than all other
+      // loads.
+      writes.add(new Write(load, true, Set.copyOf(COLUMNS)));
     }
     state =
         new State(
@@ -205,6 +203,9 @@ final class KeyModel {
   }
 
   private Set<String> listWrittenColumns(int load) {
+    if (loads.get(load).before.cells == null && replayLoad(load).cells == null) {
+      return Set.of();
+    }
     Set<String> columns = new HashSet<>();
     for (Event event : listAppliedEvents(loads.get(load))) {
       columns.addAll(event.isDeletion ? COLUMNS : event.cells.keySet());

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -230,6 +231,82 @@ class LoadUndoTest {
     assertThat(readRows()).containsExactly("1,a,west", "2,a,west", "6,a,west");
     undoFile(load, 1);
     assertThat(readRows()).containsExactly("1,a,A", "5,a,A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoOfAPassWritesNoValueOfAnUndoneLoad(boolean isReject) {
+    createTable("1,a,A", "2,a,A", "3,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,a,bad,u");
+    Pass repair = repairTable();
+    assertThat(undoLoad(load).getStatistics().getRewrites()).isZero();
+    long decisionId =
+        fixture
+            .client
+            .openTable(TABLE)
+            .getRewriteLog()
+            .readPass(repair.getNumber())
+            .iterator()
+            .next()
+            .decisionId();
+
+    Pass undo =
+        fixture.awaitPass(
+            isReject
+                ? fixture.passes.startReject(TABLE, repair.getNumber(), List.of(decisionId))
+                : fixture.passes.startUndo(TABLE, repair.getNumber()));
+
+    assertThat(undo.getStatistics().getCellsSkipped()).isOne();
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "3,a,A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void revertsASpreadValueInARowThatLaterLoadsHaveMovedAndDeleted(int laterPassCount) {
+    createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int firstLoad = loadFeed("1,a,bad,u", "2,a,bad,u", "3,a,bad,u");
+    repairTable();
+    int secondLoad = loadFeed("4,b,B,u");
+    undoLoad(loadFeed("4,,,d"));
+    undoLoad(secondLoad);
+    for (int pass = 0; pass < laterPassCount; pass++) {
+      repairTable();
+    }
+
+    undoLoad(firstLoad);
+
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "3,a,A", "4,a,A");
+  }
+
+  @Test
+  void revertsWhatPurgedRowsHaveSpread() {
+    createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,a,bad,u", "2,a,bad,u", "3,a,bad,u");
+    repairTable();
+    List.of("1", "2").forEach(id -> fixture.admin.purgeRow(TABLE, Key.of(id).values()));
+
+    undoLoad(load);
+
+    expectFailure("4,a,bad", () -> assertThat(readRows()).containsExactly("3,a,A", "4,a,A"));
+  }
+
+  /** The first load's rows cannot have voted, because they were deleted before the second pass. */
+  @Test
+  void keepsARewriteThatFollowedTheDeletionOfTheLoadsRows() {
+    createTable("1,a,A", "2,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("3,a,A,c", "4,a,A,c");
+    repairTable();
+    loadFeed("3,,,d", "4,,,d", "5,a,typo,c");
+    repairTable();
+
+    undoLoad(load);
+
+    expectFailure(
+        "5,a,typo", () -> assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "5,a,A"));
   }
 
   @Test

@@ -1,0 +1,23 @@
+# The undo of a load kept cleared keys, and values that had spread through chained rules
+
+**Found by** the tester of the clients, in four forms, and by the model test that was written for them, in four more. The undo reported nothing as skipped.
+
+| What stayed | Cause |
+|---|---|
+| A customer's phone that a pass had cleared as a placeholder, after a load had repeated it | Only votes were candidates. A rewrite of a determinant now is one too, in the group that the row has left |
+| The city and the NULL keys of a row that had left its group | Its vote was looked up in the group after the pass, which was NULL. Both groups count now |
+| A city whose voters the same pass had moved to another zip | They counted only in their last group. They now count in each group that they have had since the load |
+| A city in a row that later loads had moved and deleted, and undos had restored | Its new history had the undo of the move without the move. Retained snapshots, or else the restored cells, give its group |
+| The NULL zips of a group in which no city had won, and a NULL that had spread | No vote explains them, so any loaded row in the group counts as their cause |
+| A value that had won with the pass's own copies from an earlier round | Those looked independent. They are the copies that exceed the vote's other cells |
+| A zip that was cleared together with a restored phone | A rewrite followed only from its dependent |
+| A city from a group that the row had only passed through | The columns that a restored key determines now go with it |
+
+**Fix.** See [the design](../design/load-undo.md#chained-rules). The counts that shards exchange have only gained hashes, so nodes of 0.3.0 still understand them.
+
+**Still open.** A purge removes a row from the load's record, so its vote looks independent (`LoadUndoTest.revertsWhatPurgedRowsHaveSpread`). A keyless copy of the row's group and value in the record would count it,
+but would keep a guessable hash of the person's cells. Assuming one unknown vote per purge would revert unrelated repairs in every small group.
+
+**Cost.** A shard counts two hashes per loaded row and rule instead of one, and reads each rewritten row's log entries once more. An undo can revert more right repairs, which the next pass repeats.
+
+**Test.** `ChainedRulesUndoTest`, and `LoadUndoTest.revertsASpreadValueInARowThatLaterLoadsHaveMovedAndDeleted`.
