@@ -16,3 +16,7 @@ The first version asked whether *all* names did. A test of that fix found that o
 **Cost.** `9x` beside `10` cannot be told from two codes, so it sorts as text, as it did before. Files that are passed one by one keep the given order.
 
 **Test.** `DirectoryInputTest.ordersNumbersByValueAndCodesAsText`, `S3FeedProcessTest.nodesApplyPartitionsInOrderIncludingAMultipartObject`.
+
+The tester of the clients found three more kinds of name that the rules for codes and fractions had reversed. `batch-2a` made `batch-9` follow `batch-10`, so beside names of other lengths, a code now needs four characters.
+`9T23` and `10T0` were codes of one length, and are now a day and a time. A roll counter after a time, `.9` and `.10`, was a fraction; no writer of fractions ends one of two digits with a zero.
+Refusing every directory whose numeric and text orders differ would have been simpler, but would stop hexadecimal counters, which 0.3.0 orders correctly.

@@ -26,6 +26,17 @@ public final class FileOrder {
   private static final Pattern BEFORE_FRACTION =
       Pattern.compile("((:|%3A)\\d\\d|[T_ ]\\d\\d-\\d\\d-\\d\\d|T\\d{6}|\\d{10})\\.\\z");
 
+  /** An unpadded day and the time that follows it, which are two numbers and not one code. */
+  private static final Pattern DAY_AND_TIME = Pattern.compile("\\d\\d?T\\d{1,6}Z?");
+
+  /** Beside names of other lengths, a shorter one such as 2a is a number with a suffix. */
+  private static final int MIN_CODE_LENGTH = 4;
+
+  /**
+   * A writer pads a fraction to a multiple of this many digits, or else omits its trailing zeros.
+   */
+  private static final int FRACTION_GROUP_LENGTH = 3;
+
   /** A date with any further digits, or a Unix time in seconds or a smaller unit. */
   private static final Pattern TIMESTAMP =
       Pattern.compile(
@@ -93,21 +104,32 @@ public final class FileOrder {
   private static boolean hasNumbers(List<String> paths, int offset) {
     SetMultimap<Integer, Integer> digitCountsByCodeLength = HashMultimap.create();
     Set<Integer> timestampLengths = new HashSet<>();
+    boolean canBeFractions = BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
     for (String path : paths) {
       String digits = readRun(path, offset, DIGIT);
+      String code = readRun(path, offset, ALPHANUMERIC);
       if (!digits.isEmpty()) {
-        digitCountsByCodeLength.put(readRun(path, offset, ALPHANUMERIC).length(), digits.length());
+        digitCountsByCodeLength.put(
+            DAY_AND_TIME.matcher(code).matches() ? digits.length() : code.length(),
+            digits.length());
       }
       if (TIMESTAMP.matcher(digits).matches()) {
         timestampLengths.add(digits.length());
       }
+      canBeFractions &=
+          digits.length() == 1
+              || !digits.endsWith("0")
+              || digits.length() % FRACTION_GROUP_LENGTH == 0;
     }
     // Among codes of one length, a letter is a further digit.
-    boolean hasCodes = digitCountsByCodeLength.size() > digitCountsByCodeLength.keySet().size();
+    boolean hasCodes =
+        digitCountsByCodeLength.keySet().stream()
+            .anyMatch(length ->
+                length >= MIN_CODE_LENGTH && digitCountsByCodeLength.get(length).size() > 1);
     return digitCountsByCodeLength.keySet().size() > 1
         && !hasCodes
         && timestampLengths.size() <= 1
-        && !BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
+        && !canBeFractions;
   }
 
   private static Token readToken(String path, int offset, boolean isNumeric) {
