@@ -8,8 +8,8 @@ The second night loads two rows with that phone and a first email. The pass sets
 
 **Promise.** [semantics.md](../../docs/users/semantics.md), evidence 4: a value wins a tie with NULL, which needs at least three times its weight.
 
-**Cause.** The email won its vote, but `RecordChanges` had linked it to the phone of the same write, and it lost with that. A first guess, that it had waited for the phone's vote, was wrong.
+**Cause.** The email won its vote, but `RecordChanges` had linked it to the phone of the same write, and it lost with that. On the tester's own table it also waited for the phone's vote, after which its rows no longer voted. The first fix passed the unit test, and missed that.
 
-**Fix.** A value that fills a gap is linked only if its column is not exclusive to the key. A first unit number belongs to its street, and a first email stands alone.
+**Fix.** A value that fills a gap is linked, and waits, only if its column is not exclusive to the key. A first unit number belongs to its street, and a first email stands alone.
 
-**Test.** `WrongRepairTest.loadedEmailWinsATieWithNullBesideARevertedPhone`.
+**Test.** `WrongRepairTest.loadedEmailWinsATieWithNullBesideARevertedPhone` and `uncommonEmailWinsATieWithNullAlthoughItsRowsLoseTheirPhone`.

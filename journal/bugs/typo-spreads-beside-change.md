@@ -9,6 +9,6 @@
 **Fix.** A value that resembles the replaced one is linked only if it is neither free text nor a lossy copy, and the rules or its frequency tie its column to the changed one. If it then spreads, its confidence is at most 0.67.
 The rules alone were not enough: without `phone -> street, zip`, nothing in them relates a street to its zip.
 
-**Cost.** A mistyped zip beside a new street still spreads, but reaches the review. Without a narrower key, a move to a similar zip that few rows have keeps the old zip. The quality benchmarks were not rerun.
+**Cost.** A mistyped zip beside a new street still spreads, but reaches the review. Two [further cases](similar-key-beside-change.md) needed a lookup.
 
 **Test.** `CustomerInvariantTest.typoBesideAnotherChangeIsReverted` and `similarZipOfAMoveSpreadsAndReachesTheReview`.

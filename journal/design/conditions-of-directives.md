@@ -34,3 +34,5 @@ A typo at 1:1 among a customer's rows, and at 1:5 in the household, would otherw
 | Reject a shared value beside any missing one | A newer marker beat an older city that other keys have too | Only beside an accepted NULL |
 | Require three consistent changes of a key for each contradicted one | With feeds of 200 rows, 63 cells followed wrong zips | As many as contradicted ones, but each must have changed a dependent too |
 | Let a row take the newest value of a group that it enters | It copied a typo that the same vote rejected, which then had two rows | It waits for that vote |
+| Reject another entity's value in the first vote | In a table of employees, 10 desks that their former users gave up in the same feed were reverted | Its vote waits for two iterations, in which the former holder takes its new value |
+| Require that the column's values do not resemble each other | Beside `active` and `inactive`, a trusted `actrve` won | Not for a typo of a frequent value. `III` for `II` is a label, and no typo |

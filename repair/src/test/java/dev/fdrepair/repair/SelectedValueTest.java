@@ -52,6 +52,7 @@ class SelectedValueTest {
   @CsvSource({
     "street, 12 Harbor Rd, 14 Harbor Rd",
     "street, 12 Harbor Rd Apt 4B, 12 Harbor Rd Apt 4C",
+    "street, 12 Harbor Rd Block II, 12 Harbor Rd Block III",
     "street, 12 Harbor Rd Apt 4, 12 Harbor Rd",
     "street, 17 GARCORDAL AVE, 17 Garcordal Ave",
     "email, ann.lee7@examgle.com, ann.lee7@example.com",
@@ -165,6 +166,34 @@ class SelectedValueTest {
     customers.table.runPass();
 
     assertRecord(rows, record);
+  }
+
+  @Test
+  void entityMayTakeAValueThatAnotherGivesUp() {
+    createTable(LATEST);
+    Map<String, String> giver = drawOldCustomer();
+    Map<String, String> taker = drawOldCustomer();
+    List<Integer> giverRows = customers.addRows(3, giver);
+    List<Integer> takerRows = addRowsWithNewest(3, taker, true, "email", getCell(giver, "email"));
+    customers.writeCells(
+        CellOrigin.LOAD, giverRows.getFirst(), "email", "ann.lee7@example.com", "day", NEWEST_DAY);
+
+    customers.table.runPass();
+
+    assertRecord(giverRows, with(giver, "email", "ann.lee7@example.com"));
+    assertRecord(takerRows, with(taker, "email", getCell(giver, "email")));
+  }
+
+  @Test
+  void trustedTypoOfACategoryLoses() {
+    var table = new VersionedTable("item status feed", "item -> status", TRUST);
+    List<String> statuses = List.of("active", "inactive", "active", "leave");
+    table.addRows(1200, row -> "I%d %s north".formatted(row / 3, statuses.get(row / 3 % 4)));
+    table.addRows("A active north", "A active north", "A actrve HQ");
+
+    table.runPass();
+
+    assertThat(table.getRow(1202)).isEqualTo("A active HQ");
   }
 
   @Test

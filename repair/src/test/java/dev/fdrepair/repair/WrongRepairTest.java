@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -69,6 +70,58 @@ class WrongRepairTest {
   void loadedEmailWinsATieWithNullBesideARevertedPhone() {
     assertThat(repairLoadedEmail(false)).isEqualTo(NEW_EMAIL);
     assertThat(repairLoadedEmail(true)).isEqualTo(NEW_EMAIL);
+  }
+
+  @Test
+  void uncommonEmailWinsATieWithNullAlthoughItsRowsLoseTheirPhone() {
+    CustomerTable customers = createTableWithNullEmails();
+    Map<String, String> household = customers.drawHousehold();
+    Map<String, String> record = with(customers.drawCustomer(household), "feed", "south");
+    String email = "R7@acme-corp.co.uk";
+    customers.addRows(3, customers.drawCustomer(household));
+    customers.addRows(2, with(record, "email", NULL));
+    int row =
+        customers.addRows(2, with(record, "email", email, "phone", "617-555-0142")).getFirst();
+
+    assertThat(repairCell(customers, row, "email")).isEqualTo(email);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EDIT", "LOAD"})
+  void mistypedPhoneBesideANewStreetIsReverted(CellOrigin origin) {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    Map<String, String> household = with(customers.drawHousehold(), "phone", "617-555-0142");
+    List<Integer> rows = customers.addRows(2, customers.drawCustomer(household));
+    customers.addRows(4, customers.drawCustomer(household));
+    customers.table.runPass();
+    customers.writeCells(origin, rows.getFirst(), "phone", "617-555-0742", "street", STREET);
+
+    assertThat(repairCell(customers, rows.getLast(), "phone")).isEqualTo("617-555-0142");
+  }
+
+  @Test
+  void moveToASimilarRareZipNeedsNoNarrowerKey() {
+    CustomerTable customers = createTable("", "");
+    Map<String, String> record = with(customers.drawCustomer(), "zip", "45491", "city", "Dayton");
+    customers.addRows(1, with(customers.drawCustomer(), "zip", "45492", "city", "Dayton"));
+    List<Integer> rows = customers.addRows(3, record);
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.EDIT, rows.getFirst(), "zip", "45492", "street", STREET);
+
+    customers.table.runPass();
+
+    assertThat(customers.getCells(rows.getLast(), List.of("street", "zip")))
+        .containsExactly(STREET, "45492");
+  }
+
+  @Test
+  void capitalAtTheEndOfANameIsATypo() {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    int row = customers.addRows(4, with(customers.drawCustomer(), "last", "Brawickkel")).getFirst();
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.EDIT, row, "last", "BrawickkeL");
+
+    assertThat(repairCell(customers, row, "last")).isEqualTo("Brawickkel");
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.Violation;
@@ -22,22 +23,104 @@ import org.jspecify.annotations.Nullable;
  */
 record RecordChanges(RuleIndex rules, ErrorModel errors) {
   /**
+   * From this similarity cost, a new key is not next to the old one by chance. Phone numbers have
+   * it, and sequential ids do not.
+   */
+  private static final double MIN_SPARSE_KEY_SIMILARITY = 13;
+
+  /**
    * Gives each well-formed new value in the violations of one group the first violation in which
    * its write has brought an unrelated one that explains it.
    */
   void linkChanges(List<Violation> violations) {
-    for (int index = 0; violations.size() > 1 && index < violations.size(); index++) {
-      Violation violation = violations.get(index);
+    if (violations.size() == 1 && !hasViolatedDependent(violations.getFirst())) {
+      return;
+    }
+    for (Violation violation : violations) {
+      if (fillsExclusiveGap(violation)) {
+        violation.markIndependent();
+      }
       for (Violation.Side side : violation.getSides()) {
         Value value = side.value();
         if (value != null && isWellFormedChange(violation, side)) {
           Violation leading = findLeadingChange(violations, violation, side);
           if (leading != null && leading != violation) {
             violation.setLeadingChange(value, leading);
+          } else if (leading == null && isSimilarKeyBesideChange(violations, violation, side)) {
+            violation.setUnexplainedKey(value);
           }
         }
       }
     }
+  }
+
+  /**
+   * Judges each {@linkplain Violation#getUnexplainedKey unexplained key} of one group, once it has
+   * its sharing evidence. One that other rows have can follow the change, and any other is a typo.
+   */
+  void judgeUnexplainedKeys(List<Violation> violations) {
+    for (Violation violation : violations) {
+      Value key = violation.getUnexplainedKey();
+      Violation.Side side = key == null ? null : violation.findSide(key);
+      if (key == null || side == null) {
+        continue;
+      }
+      Violation leading = findLeadingChange(violations, violation, side);
+      if (leading != null) {
+        violation.setLeadingChange(key, leading);
+      } else if (side.support().sharingEvidence() < 0) {
+        violation.rejectSide(side);
+      }
+    }
+  }
+
+  private boolean isSimilarKeyBesideChange(
+      List<Violation> violations, Violation violation, Violation.Side side) {
+    Value replaced = findReplacedValue(violation, side);
+    return replaced != null
+        && side.support().rowCount() == 1
+        && rules.getDeterminantsWithInput(violation.getColumn()).length > 0
+        && errors.getValueModel(violation.getColumn()).getDomain().isFixedWidthCode(replaced)
+        && ValueSimilarity.isOneKeystrokeApart(side.getValue(), replaced)
+        && (violations.stream()
+                .anyMatch(leading -> leading != violation && hasUnrelatedChange(leading, side))
+            || (hasViolatedDependent(violation)
+                && errors
+                        .getValueModel(violation.getColumn())
+                        .getSimilarityCost(side.getValue(), replaced)
+                    >= MIN_SPARSE_KEY_SIMILARITY));
+  }
+
+  /** Such a column waits for the vote on its key, so it has no violation yet. */
+  private boolean hasViolatedDependent(Violation violation) {
+    Group group = violation.getGroup();
+    return rules.getDeterminantsWithInput(violation.getColumn()).length > 0
+        && Arrays.stream(rules.getDependents(group.getDeterminant()))
+            .anyMatch(column ->
+                column != violation.getColumn()
+                    && rules.hasPath(violation.getColumn(), column)
+                    && group.getSummary().isViolated(column));
+  }
+
+  /** Whether the write of {@code side} has brought an unrelated value into {@code leading}. */
+  private boolean hasUnrelatedChange(Violation leading, Violation.Side side) {
+    for (Violation.Side other : leading.getSides()) {
+      if (isSameWrite(side, other)
+          && isWellFormedChange(leading, other)
+          && isUnrelated(leading, other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A first unit number is part of an address, but a first email identifies its owner alone. */
+  private boolean fillsExclusiveGap(Violation violation) {
+    int column = violation.getColumn();
+    int key = rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
+    return violation.getSides().stream()
+            .anyMatch(side -> NullMarkers.isAbsent(rules.getTable(), column, side.value()))
+        && SharedValues.mayBeExclusive(errors.getValueModel(column), errors.getValueModel(key));
   }
 
   /** Whether one write since the last pass has brought the values of both sides. */
@@ -52,13 +135,9 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   private @Nullable Violation findLeadingChange(
       List<Violation> violations, Violation violation, Violation.Side side) {
     for (Violation leading : violations) {
-      for (Violation.Side other : leading.getSides()) {
-        if (isSameWrite(side, other)
-            && isWellFormedChange(leading, other)
-            && isUnrelated(leading, other)
-            && canFollowChange(violation, side, leading.getColumn())) {
-          return leading;
-        }
+      if (hasUnrelatedChange(leading, side)
+          && canFollowChange(violation, side, leading.getColumn())) {
+        return leading;
       }
     }
     return null;
@@ -79,15 +158,15 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     int column = violation.getColumn();
     ValueModel values = errors.getValueModel(column);
     if (replaced == null) {
-      // A first unit number is part of an address, but a first email identifies its owner alone.
-      int key = rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
-      return !SharedValues.mayBeExclusive(values, errors.getValueModel(key));
+      return !violation.isIndependent();
     }
     if (values.getDomain().isFreeText() || ValueSimilarity.isLossyCopy(value, replaced)) {
       return false;
     }
     return sharesNarrowerDeterminant(rules, column, leadingColumn)
-        || (values.isEstablished(value)
+        || ((values.isEstablished(value)
+                || (side.support().sharingEvidence() > 0
+                    && !SelectedValues.isOtherEntitysValue(side.support())))
             && (rules.hasPath(column, leadingColumn)
                 || Arrays.equals(
                     rules.getDeterminantsOf(column), rules.getDeterminantsOf(leadingColumn))));

@@ -195,7 +195,7 @@ final class RowEvaluation {
       if (own != null
           && own.support().isDegraded()
           && !own.support().hasOnlyCopies()
-          && (rules.prefersLatest(column) || row.isTrusted())) {
+          && (rules.prefersLatest(column) || row.isTrusted() || violation.isRejected(own))) {
         row.rejectCell(column);
       }
       int key = misplacedRows.findWrongKey(row, violation);
@@ -262,6 +262,20 @@ final class RowEvaluation {
                     ? isWithTiedDefault(other)
                     : rules.prefersNewest(other.column())
                         || !Ints.contains(rules.getInputs(other.group().getDeterminant()), column));
+  }
+
+  /**
+   * Whether the row's value in the conflict with {@code index} is rejected because another entity
+   * has it. That entity may give it up in this vote, as the former user of a desk does.
+   */
+  boolean awaitsRelease(int index) {
+    int column = conflicts.get(index).column();
+    return row.isRejected(column)
+        && Iterables.any(
+            conflicts,
+            conflict ->
+                conflict.column() == column
+                    && SelectedValues.isOtherEntitysValue(conflict.own().support()));
   }
 
   private static boolean isWithTiedDefault(Conflict conflict) {

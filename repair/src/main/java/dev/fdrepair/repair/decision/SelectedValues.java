@@ -106,13 +106,17 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
           other.value() == null
               ? other.support().states().acceptedCount() > 0
               : isData(violation.getColumn(), other) && other.support().sharingEvidence() < 0;
-      if (side.support().sharingEvidence() >= MIN_EXCLUSIVE_EVIDENCE
+      if (isOtherEntitysValue(side.support())
           && replacesOwnValue
           && !Iterables.any(violations, leading -> hasFurtherChange(violation, side, leading))) {
         violation.rejectSide(side);
         return;
       }
     }
+  }
+
+  static boolean isOtherEntitysValue(Support support) {
+    return support.sharingEvidence() >= MIN_EXCLUSIVE_EVIDENCE;
   }
 
   boolean hasDirective() {
@@ -204,7 +208,10 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
     if (isMoreUsual
         || (side.support().sharingEvidence() > 0 && other.support().sharingEvidence() < 0)
         || values.isEstablished(value)
-        || values.getSimilarityCost(value, original) < MIN_TYPO_SIMILARITY) {
+        || (values.getSimilarityCost(value, original) < MIN_TYPO_SIMILARITY
+            && !(values.isEstablished(original)
+                && original.getLength() > MAX_SHORT_CODE_LENGTH
+                && !ValueSimilarity.isRevision(value, original)))) {
       return false;
     }
     // A reloaded row has itself voted for the accepted value.

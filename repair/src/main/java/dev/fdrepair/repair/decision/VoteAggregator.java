@@ -39,16 +39,22 @@ final class VoteAggregator implements AutoCloseable {
             writer.writeSignedVarint(vote.scaledLead());
             writer.writeFixedLong(vote.rowHash());
             writer.writeBoolean(vote.outranksDefault());
+            writer.writeBoolean(vote.awaitsRelease());
           },
           reader ->
               new Vote(
                   reader.readValue(),
                   reader.readSignedVarint(),
                   reader.readFixedLong(),
+                  reader.readBoolean(),
                   reader.readBoolean()));
 
   private record Vote(
-      @Nullable Value value, long scaledLead, long rowHash, boolean outranksDefault) {
+      @Nullable Value value,
+      long scaledLead,
+      long rowHash,
+      boolean outranksDefault,
+      boolean awaitsRelease) {
     long computeRank() {
       return scaledLead + (outranksDefault ? TIED_DEFAULT_RANK : 0);
     }
@@ -129,7 +135,7 @@ final class VoteAggregator implements AutoCloseable {
    * clear.
    *
    * @param defersColumns whether a group's close columns wait for its clearest one, and the
-   *     contested columns of an isolated key wait too
+   *     contested columns of an isolated key, and those with another entity's value, wait too
    */
   Violation.@Nullable Verdict[] listVerdicts(
       int batch, ViolationSet violations, boolean defersColumns) {
@@ -154,6 +160,8 @@ final class VoteAggregator implements AutoCloseable {
           }
           // The votes on an isolated key may move the rows out of its group.
           contested.removeIf(ballot -> defersColumns && hasIsolatedKey(ballot.violation()));
+          contested.removeIf(
+              ballot -> defersColumns && Iterables.any(ballot.topVotes(), Vote::awaitsRelease));
           decideColumns(contested, defersColumns, verdicts);
           alignRecordChanges(contested, verdicts);
         });
@@ -177,6 +185,7 @@ final class VoteAggregator implements AutoCloseable {
       boolean mayMixRecords =
           defersColumns && winner.rowHash() != contested.getFirst().winner().rowHash();
       if (!mayMixRecords
+          || (winner.outranksDefault() && ballot.violation().isIndependent())
           || ballot.margin() >= context.parameters().get(Parameter.MIXED_RECORD_MARGIN)) {
         verdicts[ballot.violation().getIndex()] =
             new Violation.Verdict(winner.value(), winner.getLead());
@@ -236,7 +245,8 @@ final class VoteAggregator implements AutoCloseable {
                 conflict.own().value(),
                 Math.round(lead * LEAD_SCALE),
                 evaluation.getRow().hashPrimaryKey(),
-                evaluation.outranksDefault(index)));
+                evaluation.outranksDefault(index),
+                evaluation.awaitsRelease(index)));
       }
     }
   }

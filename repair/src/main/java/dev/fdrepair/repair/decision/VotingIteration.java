@@ -349,6 +349,8 @@ final class VotingIteration implements AutoCloseable {
       searches.lookUpGroups(
           sharedValues.listLookups(violationList, status.rulesWithNewValues), waiting);
       sharedValues.markNewValues();
+      context.runInParallel(
+          groups.size(), index -> recordChanges.judgeUnexplainedKeys(groups.get(index)));
     }
     if (hasDirective) {
       context.runInParallel(groups.size(), index -> selectedValues.rejectValues(groups.get(index)));

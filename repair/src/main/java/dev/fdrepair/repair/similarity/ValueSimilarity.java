@@ -24,6 +24,7 @@ public final class ValueSimilarity {
   private static final int MAX_EDIT_COUNT = 16;
   private static final int MAX_COMPARED_LENGTH = 1024;
   private static final int MIN_ABBREVIATION_LENGTH = 3;
+  private static final int MAX_LABEL_LENGTH = 3;
 
   /** A real change of a number seldom keeps this many of its significant digits. */
   private static final int MIN_IDENTIFIER_DIGIT_COUNT = 6;
@@ -46,8 +47,9 @@ public final class ValueSimilarity {
   private static final Pattern SPACED_WORD =
       Pattern.compile(" (?:\\p{L}\\p{Ll}{2}|\\p{L}{5})|(?:\\p{L}\\p{Ll}{2}|\\p{L}{5})\\.? ");
 
-  /** A shift key that was released one letter late. */
-  private static final Pattern HELD_SHIFT = Pattern.compile("\\p{Lu}\\p{Lu}\\p{Ll}");
+  /** A shift key that was released one letter late, or pressed for a word's last letter. */
+  private static final Pattern HELD_SHIFT =
+      Pattern.compile("\\p{Lu}\\p{Lu}\\p{Ll}|\\p{Ll}\\p{Lu}(?!\\p{L})");
 
   /** By unsigned byte, its normal form, or 0 if it is removed. */
   private static final byte[] NORMAL_BYTES =
@@ -195,28 +197,42 @@ public final class ValueSimilarity {
 
   /**
    * Whether {@code value} is {@code original} cut off within a word, or with one slip of a key. A
-   * new house number is none, and neither is another single letter, as in Apt 4C, or another
-   * accented one.
+   * new house number is none, and neither is another label, as in Apt 4C or Analyst III, or another
+   * accented letter.
    */
   public static boolean isMistyped(Value value, Value original) {
     byte[] bytes = value.getBytes();
     byte[] originalBytes = original.getBytes();
     int index = Arrays.mismatch(bytes, originalBytes);
+    if (isLabel(bytes, index) && isLabel(originalBytes, index)) {
+      return false;
+    }
     if (index == bytes.length && isLetter(bytes, index - 1) && isLetter(originalBytes, index)) {
       return true;
     }
-    boolean replacesSingleLetter =
-        bytes.length == originalBytes.length
-            && isLetter(bytes, index)
-            && isLetter(originalBytes, index)
-            && !isLetter(bytes, index - 1)
-            && !isLetter(bytes, index + 1);
     boolean replacesAccentedLetter =
         bytes.length == originalBytes.length && bytes[index] < 0 && originalBytes[index] < 0;
     return isOneKeystrokeApart(bytes, originalBytes)
-        && !replacesSingleLetter
         && !replacesAccentedLetter
         && (!isRevision(value, original) || isAlphanumericCode(value));
+  }
+
+  /** Whether the letters around {@code index} are a single one, or a few capitals. */
+  private static boolean isLabel(byte[] bytes, int index) {
+    int start = index;
+    int end = index;
+    while (isLetter(bytes, start - 1)) {
+      start--;
+    }
+    while (isLetter(bytes, end)) {
+      end++;
+    }
+    boolean isDigit = index < bytes.length && isDigit(bytes[index]);
+    return !isDigit
+        && end > start
+        && (end - start == 1
+            || (end - start <= MAX_LABEL_LENGTH
+                && IntStream.range(start, end).allMatch(i -> bytes[i] >= 'A' && bytes[i] <= 'Z')));
   }
 
   /** Counts the bytes of a non-ASCII character as letters. */

@@ -48,6 +48,9 @@ public final class Violation {
   private List<Side> sides = List.of();
 
   private Map<Value, Violation> leadingChangesByValue = Map.of();
+  private @Nullable Value unexplainedKey;
+  private boolean hasRejectedSide;
+  private boolean isIndependent;
   private boolean hasUnreadMajority;
   private @Nullable Value majorityValue;
   private @Nullable Support majoritySample;
@@ -147,8 +150,26 @@ public final class Violation {
 
   /** Makes {@code side} an error, which no directive selects and which ranks last. */
   public void rejectSide(Side side) {
+    hasRejectedSide = true;
     sides.remove(side);
     sides.add(new Side(side.value(), side.support().asRejected()));
+  }
+
+  /** Whether {@link #rejectSide} has rejected {@code side}. */
+  public boolean isRejected(Side side) {
+    return hasRejectedSide && side.support().isDegraded();
+  }
+
+  /**
+   * Returns a key that resembles the one that it replaces, and whose write has changed another cell
+   * that may or may not explain it.
+   */
+  public @Nullable Value getUnexplainedKey() {
+    return unexplainedKey;
+  }
+
+  public void setUnexplainedKey(Value key) {
+    unexplainedKey = key;
   }
 
   /** Rejects {@code copy}. It confirms {@code original}, which takes its time and its rank. */
@@ -176,6 +197,15 @@ public final class Violation {
   public void setLeadingChange(Value value, Violation violation) {
     leadingChangesByValue = new HashMap<>(leadingChangesByValue);
     leadingChangesByValue.put(value, violation);
+  }
+
+  /** Whether the value that fills a gap here is right whichever record wins the other columns. */
+  public boolean isIndependent() {
+    return isIndependent;
+  }
+
+  public void markIndependent() {
+    isIndependent = true;
   }
 
   public @Nullable Side findSide(@Nullable Value value) {
