@@ -8,4 +8,4 @@
 
 **Fix.** A promotion of the controller aborts a restore that has not committed.
 
-**Test.** `PromotedRestoreTest`.
+**Test.** `PromotedJobTest`.

@@ -8,4 +8,7 @@
 
 **Fix.** A manifest whose catalog position follows the job's start is that job's own, and expires with its next attempt.
 
-**Test.** `BackupExpiryTest.jobThatANewLeaderRepeatsCountsAsOneBackup`.
+**Mistake.** That alone destroyed a confirmed backup in 3 of about 1,800 seeds of `RecoveryScenario`. A promoted controller that had missed only the end of a job repeated it, and so replaced the last
+backup from before the loss by one from after it. With `--keep 1` it would have done so before this change too. A promotion now aborts a running backup, as it does [a restore](recovery-repeats-finished-restore.md).
+
+**Test.** `BackupExpiryTest.jobThatANewLeaderRepeatsCountsAsOneBackup` and `PromotedJobTest`.

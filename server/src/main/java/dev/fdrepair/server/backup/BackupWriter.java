@@ -133,9 +133,14 @@ final class BackupWriter {
     }
   }
 
-  /** A deposed leader's backup of this job must not take the place of another job's. */
+  /**
+   * A deposed leader's backup of this job must not take the place of another job's. Before version
+   * 9, a promoted controller can repeat a job whose backup has been confirmed.
+   */
   private boolean isOfEarlierAttempt(BackupManifest stored) {
-    return stored.hasHistory() && stored.getCatalogPosition() >= run.getJob().getId();
+    return hasUniqueKeys
+        && stored.hasHistory()
+        && stored.getCatalogPosition() >= run.getJob().getId();
   }
 
   /**

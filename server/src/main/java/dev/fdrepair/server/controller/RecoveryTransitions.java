@@ -7,7 +7,9 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.controller.proto.AdoptChanges;
+import dev.fdrepair.server.controller.proto.BackupCommand;
 import dev.fdrepair.server.controller.proto.BackupJob;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.DecideOperation;
@@ -43,16 +45,24 @@ final class RecoveryTransitions {
     }
     Catalog result = requireRecovery(new Catalog(next.build()), MAX_MISSED_COMMANDS);
     return result.state().hasPromotions()
-        ? recordLoss(abortRestore(result), catalog, lastKnownPosition)
+        ? recordLoss(abortJob(result), catalog, lastKnownPosition)
         : result;
   }
 
-  /** The lost replicas may have completed the restore, whose repetition would hide its tables. */
-  private static Catalog abortRestore(Catalog catalog) {
+  /**
+   * The lost replicas may have completed the running job. Repeating a restore would hide the later
+   * writes of its tables, and repeating a backup would expire the one that has the lost rows.
+   */
+  private static Catalog abortJob(Catalog catalog) {
+    String reason = "the controller has lost most of its replicas, and continues from a survivor";
     BackupJob job = catalog.state().getBackup().getRunningJob();
+    if (job.getRequest().hasBackup()) {
+      BackupCommand.Builder finish = BackupCommand.newBuilder();
+      finish.getFinishJobBuilder().setErrorCode(ErrorCode.ABORTED.name()).setErrorMessage(reason);
+      return BackupTransitions.applyCommand(catalog, finish.build());
+    }
     return job.getRequest().hasRestore() && !job.hasCommittedTableCount() && !job.hasAbortReason()
-        ? JointDecisions.abortMembers(
-            catalog, "the controller has lost most of its replicas, and continues from a survivor")
+        ? JointDecisions.abortMembers(catalog, reason)
         : catalog;
   }
 

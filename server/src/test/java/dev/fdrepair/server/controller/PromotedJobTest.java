@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -7,7 +8,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import org.junit.jupiter.api.Test;
 
-class PromotedRestoreTest {
+class PromotedJobTest {
   @Test
   void restoreOfWhichTheSurvivorSawOnlyTheStartOpensNoTable() {
     var fixture = new CatalogFixture();
@@ -27,5 +28,18 @@ class PromotedRestoreTest {
 
     assertThatThrownBy(() -> fixture.applyCommand(begin))
         .hasFieldOrPropertyWithValue("code", ErrorCode.ABORTED);
+  }
+
+  @Test
+  void backupThatTheLostReplicasMayHaveConfirmedIsNotRepeated() {
+    var fixture = new CatalogFixture();
+    CatalogCommand.Builder start = CatalogCommand.newBuilder();
+    start.getBackupBuilder().getStartJobBuilder().getBackupBuilder().setKeepCount(1);
+    fixture.applyCommand(start);
+
+    fixture.applyCommand(
+        CatalogCommand.newBuilder().setResumeAfterPromotion(ShardMapChanges.getDefaultInstance()));
+
+    assertThat(fixture.getCatalog().state().getBackup().hasRunningJob()).isFalse();
   }
 }
