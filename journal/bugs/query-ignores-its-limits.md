@@ -11,7 +11,7 @@
 A query that still runs a second after its cancellation gets the lowest priority. The node replaces the process as soon as no other query is open, or at once if 17 such
 queries have accumulated. Killing it at the first would let any cancelled report fail the other sessions' queries.
 
-**Not fixed.** The valid query of the second row still gets XX000: DuckDB cannot decorrelate a subquery beside an aggregate in another subquery's select list.
-`NestedAggregateProcessTest` has the query, and is expected to fail. No rewrite of it was tried.
+The query of the second row was valid: DuckDB cannot decorrelate a subquery beside a `count` without `GROUP BY` in another correlated subquery, also in `HAVING` or `LATERAL`.
+`AggregateSeparator` moves such aggregates into a subquery of `FROM`. If the inner subquery has one of those aggregates itself, it is refused by name. `SemanticsTest` has the queries.
 
 **Tests.** `EngineIsolationTest.cancelledPlanningStopsWithoutFailingOtherQueries` and `internalErrorLeavesTheSpillFilesOfOtherQueries`; `DatabaseTest`.

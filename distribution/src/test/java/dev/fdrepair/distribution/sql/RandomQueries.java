@@ -65,7 +65,10 @@ final class RandomQueries {
           "/*boolean*/c.dirty",
           "CASE WHEN c.dirty ~* '^(t|false|yes|0)$' THEN c.dirty::boolean END");
 
-  /** A {letter} in a template is an expression of the type with that letter. */
+  /**
+   * A {letter} in a template is an expression of the type with that letter. {k} is a numeric whose
+   * digits are compared.
+   */
   private static final Map<Character, List<String>> LEAVES =
       Map.of(
           't',
@@ -97,6 +100,7 @@ final class RandomQueries {
                   "2.5",
                   "100.25",
                   "c.amount::numeric(10, 1)"),
+          'k', List.of("1.50", "7.0", "0.125", "c.units::int", "c.amount::numeric(10, 2)"),
           'x', List.of("c.until::timestamp", "c.until::date::timestamp", "timestamp '0001-01-01'"),
           'z', List.of("c.until::timestamptz", "c.day::timestamptz", "timestamptz '-infinity'"),
           'l',
@@ -149,6 +153,8 @@ final class RandomQueries {
                   "to_char({d}, 'YYYY-MM')",
                   "regexp_replace({t}, '[aeiou]', '_', 'g')",
                   "round({n}, 1)::text",
+                  "{k}::text",
+                  "reverse({t})",
                   "md5({t})",
                   "{x}::text",
                   "{z}::text",
@@ -156,6 +162,16 @@ final class RandomQueries {
                   "({l})[2]",
                   "array_to_string({l}, '/')",
                   "ltrim({t}, '0')"),
+          'k',
+              List.of(
+                  "({k} + {k})",
+                  "({k} * {k})",
+                  "abs({k})",
+                  "coalesce({k}, {k})",
+                  "greatest({k}, {k})",
+                  "nullif({k}, 7)",
+                  "(ARRAY[{k}, {k}])[length(c.state)]",
+                  "CASE WHEN {b} THEN {k} ELSE {k} END"),
           'x',
               List.of(
                   "({x} + interval '1 month')",
@@ -184,6 +200,7 @@ final class RandomQueries {
                   "least({i}, {i})",
                   "({b})::int",
                   "(SELECT count(*) FROM states s WHERE s.state = c.state)",
+                  "(SELECT count(*) + (SELECT count(*) FROM states r WHERE r.rate = c.units) FROM states s WHERE s.state = c.state)",
                   "(SELECT max(rate::int) FROM states)"),
           'n',
               List.of(
@@ -254,6 +271,7 @@ final class RandomQueries {
           "count(DISTINCT {t})",
           "sum({i})",
           "sum({n})",
+          "sum({k})::text",
           "avg({n})",
           "avg({i})",
           "min({t})",

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.testkit.read.ReadHistory;
 import dev.fdrepair.testkit.read.ReadWorkload;
@@ -181,10 +180,24 @@ class StatementOutcomeProcessTest {
   void uncorrelatedSubqueryOfAnUpsertRunsOnce() throws SQLException {
     sql.execute(
         "INSERT INTO jobs VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET state = (SELECT random())");
-    List<String> states = sql.selectRows("SELECT DISTINCT state FROM jobs");
+    assertThat(sql.selectRows("SELECT DISTINCT state FROM jobs")).hasSize(1);
 
-    ExpectedFailure.expectFailure(
-        "values of the subquery", () -> assertThat(states).as("values of the subquery").hasSize(1));
+    sql.execute(
+        "INSERT INTO jobs VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET state = (SELECT random() + length(excluded.id))");
+    assertThat(sql.selectRows("SELECT DISTINCT state FROM jobs")).hasSize(2);
+    sql.assertFailure(
+        "0A000",
+        "INSERT INTO jobs VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET state = ARRAY(SELECT random())");
+  }
+
+  @Test
+  void bulkWritesKeepTheDigitsOfNumerics() throws SQLException {
+    sql.execute("INSERT INTO jobs SELECT k, k * 2 FROM unnest('{7.1, 7.10}'::numeric[]) k");
+    sql.execute(
+        "UPDATE jobs SET state = CASE id WHEN '1' THEN 7 ELSE 0.120 END WHERE id IN (1, 2)");
+
+    assertThat(sql.selectRows("SELECT id, state FROM jobs ORDER BY id"))
+        .containsExactly("1,7", "2,0.120", "7.1,14.2", "7.10,14.20");
   }
 
   @Test
@@ -280,7 +293,7 @@ class StatementOutcomeProcessTest {
   }
 
   private static boolean isSufficient(ReadHistory history) {
-    return history.listReadKinds().size() == 7
+    return history.listReadKinds().size() == 8
         && history.reads().size() >= 150
         && history.columnAdditions().size() >= 2
         && history.violationCounts().size() >= 3;

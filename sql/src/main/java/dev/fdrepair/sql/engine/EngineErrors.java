@@ -18,6 +18,8 @@ final class EngineErrors {
           .put("timestamp field", SqlState.INVALID_DATETIME_FORMAT)
           .put("out of range", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
           .put("Out of Range Error", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
+          // Java has checked the syntax of every number that the engine converts.
+          .put(" to DECIMAL(", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
           .put("Conversion Error", SqlState.INVALID_TEXT_REPRESENTATION)
           .put("GROUP BY clause", SqlState.GROUPING_ERROR)
           .put("IO Error", SqlState.IO_ERROR)

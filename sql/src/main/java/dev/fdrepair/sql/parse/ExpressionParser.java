@@ -209,14 +209,21 @@ final class ExpressionParser {
     for (int index = lefts.size() - 2; index >= 0; index--) {
       Expression rest =
           Expression.call("and", Expression.call("=", lefts.get(index), rights.get(index)), result);
-      String strictOperator = operator.replace("=", "");
       result =
-          operator.equals("=")
-              ? rest
-              : Expression.call(
-                  "or",
-                  Expression.call(strictOperator, lefts.get(index), rights.get(index)),
-                  operator.equals("<>") ? result : rest);
+          switch (operator) {
+            case "=" -> rest;
+            case "<>" ->
+                Expression.call(
+                    "or", Expression.call(operator, lefts.get(index), rights.get(index)), result);
+            default ->
+                Expression.call(
+                    "or",
+                    Expression.call(
+                        operator.replace("=", ""),
+                        Expression.call(Expression.REPEATED_ROW_ENTRY, lefts.get(index)),
+                        Expression.call(Expression.REPEATED_ROW_ENTRY, rights.get(index))),
+                    rest);
+          };
     }
     return result;
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -72,7 +73,9 @@ final class QueryParser {
     List<Definition> definitions = List.of();
     if (reader.skip("with")) {
       boolean isRecursive = reader.skip("recursive");
-      definitions = reader.readElements(() -> parseCommonTable(isRecursive));
+      Multiset<String> earlierReferences =
+          HashMultiset.create(isRecursive ? tableReferences : List.of());
+      definitions = reader.readElements(() -> parseCommonTable(isRecursive, earlierReferences));
     }
     QueryTree.Body body =
         parseSetOperations(
@@ -112,7 +115,8 @@ final class QueryParser {
     return reader.skip("where") ? expressions.parseExpression() : Expression.TRUE;
   }
 
-  private Definition parseCommonTable(boolean allowsRecursion) {
+  /** If it {@code allowsRecursion}, {@code earlierReferences} are those that precede WITH. */
+  private Definition parseCommonTable(boolean allowsRecursion, Multiset<String> earlierReferences) {
     var alias =
         new QueryTree.Alias(
             reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
@@ -120,6 +124,11 @@ final class QueryParser {
     reader.skip("not");
     reader.skip("materialized");
     int earlierCount = tableReferences.count(alias.name());
+    if (allowsRecursion && earlierCount > earlierReferences.count(alias.name())) {
+      throw SqlException.ofUnsupported(
+          "a reference to the later item \"%s\" of WITH RECURSIVE".formatted(alias.name()),
+          "define that item first");
+    }
     QueryTree query = reader.readParenthesized(this::parseQuery);
     int referenceCount = tableReferences.count(alias.name());
     return new Definition(

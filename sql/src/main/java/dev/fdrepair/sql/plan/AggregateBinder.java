@@ -1,5 +1,7 @@
 package dev.fdrepair.sql.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.engine.Variance;
@@ -92,14 +94,7 @@ final class AggregateBinder {
           applyMergeable(
               name.equals("every") ? "bool_and" : name,
               casts.coerce(value, SqlType.BOOLEAN, "the argument of " + name));
-      case "string_agg" ->
-          applyFunction(
-              name,
-              SqlType.TEXT,
-              "",
-              arguments.stream()
-                  .map(term -> casts.coerce(term, SqlType.TEXT, "an argument of " + name))
-                  .toList());
+      case "string_agg" -> bindStringAggregate();
       case "array_agg" ->
           applyFunction(
               name,
@@ -114,6 +109,24 @@ final class AggregateBinder {
             : applyFunction(name, SqlType.DOUBLE, "", List.of(casts.cast(value, SqlType.DOUBLE)));
       }
     };
+  }
+
+  /** PostgreSQL takes a NULL delimiter for an empty one. */
+  private Term bindStringAggregate() {
+    List<Term> texts =
+        arguments.stream()
+            .map(term -> casts.coerce(term, SqlType.TEXT, "an argument of string_agg"))
+            .toList();
+    Term delimiter = Operator.of("coalesce($0, '')").apply(SqlType.TEXT, texts.getLast());
+    return applyFunction(
+        call.name(),
+        SqlType.TEXT,
+        "",
+        List.of(
+            texts.getFirst(),
+            texts.getLast() instanceof Term.Constant constant
+                ? new Term.Constant(requireNonNullElse(constant.text(), ""), SqlType.TEXT)
+                : delimiter));
   }
 
   /** A double cannot tell large numbers with small differences apart, so Java gets exact sums. */
@@ -240,21 +253,34 @@ final class AggregateBinder {
             + (isSorted ? " ORDER BY $0 NULLS LAST" : bindOrder(modifiers.order(), operands))
             + ")"
             + bindFilter(operands);
-    if (modifiers.window() != null) {
-      return createCall(
-          template + bindWindow(operands), Operator.Kind.MULTI_ROW, "", type, operands);
-    }
     Operator.Kind kind =
         mergeTemplate.isEmpty() ? Operator.Kind.AGGREGATE : Operator.Kind.MERGEABLE_AGGREGATE;
-    return createCall(
-        template,
-        modifiers.isDistinct() ? Operator.Kind.DISTINCT_AGGREGATE : kind,
-        mergeTemplate,
-        type,
-        operands);
+    Term.Call result =
+        modifiers.window() != null
+            ? createCall(
+                template + bindWindow(operands), Operator.Kind.MULTI_ROW, "", type, operands)
+            : createCall(
+                template,
+                modifiers.isDistinct() ? Operator.Kind.DISTINCT_AGGREGATE : kind,
+                mergeTemplate,
+                type,
+                operands);
+    return result
+        .operator()
+        .withScaleRule(new ScaleRule(selectScaleRule(name), 0, values.size()))
+        .apply(type, result.operands());
   }
 
-  private static Term createCall(
+  private ScaleRule.Kind selectScaleRule(String name) {
+    return switch (name) {
+      case "sum" -> ScaleRule.Kind.SUM;
+      case "array_agg" -> modifiers.isDistinct() ? ScaleRule.Kind.NONE : ScaleRule.Kind.SELECTION;
+      case "lag", "lead", "first_value", "last_value" -> ScaleRule.Kind.SELECTION;
+      default -> ScaleRule.Kind.NONE;
+    };
+  }
+
+  private static Term.Call createCall(
       String template,
       Operator.Kind kind,
       String mergeTemplate,

@@ -83,6 +83,10 @@ record Block(
         offset);
   }
 
+  Block withDistinctKeys(List<Term> keys) {
+    return new Block(from, conjuncts, grouping, names, outputs, false, keys, order, limit, offset);
+  }
+
   Block withNames(List<String> newNames) {
     return new Block(
         from,
@@ -159,6 +163,15 @@ record Block(
         && order.isEmpty()
         && outputs.stream()
             .noneMatch(output -> output.contains(term -> term.hasKind(Operator.Kind.MULTI_ROW)));
+  }
+
+  /** Whether {@code output} is random, and its row is sorted, grouped or removed by that value. */
+  boolean isRandomKey(Term output) {
+    return output.isVolatile()
+        && (isDistinct
+            || distinctKeys.contains(output)
+            || order.stream().anyMatch(key -> key.term().equals(output))
+            || (grouping != null && output.contains(grouping.keys()::contains)));
   }
 
   boolean hasRange() {

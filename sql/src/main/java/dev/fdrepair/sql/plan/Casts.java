@@ -152,9 +152,11 @@ final class Casts {
               .formatted(EngineSql.formatPlainNumeric("$1"), decimal.replace("$0", "$1"), decimal);
       return Operator.of(EngineSql.formatCast(direct, type))
           .apply(type, value, term)
-          .withScale(scale);
+          .withScale(Scale.ofFixed(scale));
     }
-    return Operator.of(EngineSql.formatCast(decimal, type)).apply(type, value).withScale(scale);
+    return Operator.of(EngineSql.formatCast(decimal, type))
+        .apply(type, value)
+        .withScale(Scale.ofFixed(scale));
   }
 
   Term cast(Term term, SqlType type) {
@@ -172,12 +174,18 @@ final class Casts {
       }
     }
     if (from.isString() && TextConversions.hasParser(type)) {
-      return TextConversions.parseText(term, type, getTimeZone());
+      Term value = TextConversions.parseText(term, type, getTimeZone());
+      return type == SqlType.NUMERIC && value instanceof Term.Call call
+          ? call.withScaleRule(ScaleRule.Kind.PARSED_TEXT)
+          : value;
     }
     if (type.isString() && type != SqlType.UUID) {
       return formatAsText(term, type);
     }
     checkConvertible(from, type);
+    if (from == SqlType.NUMERIC_ARRAY && type.getElementType().isString()) {
+      return Operator.of("$0").apply(type, NumericText.getText(term));
+    }
     if (type.isInteger()
         && term instanceof Term.Call call
         && call.operator().equals(TO_NUMERIC)
@@ -282,6 +290,12 @@ final class Casts {
   }
 
   private static Term formatAsText(Term term, SqlType type) {
+    if (term.scale().isVariable()) {
+      Term digits = NumericText.getText(term);
+      return digits.type().isArray()
+          ? formatAsText(digits, type)
+          : Operator.of("$0").apply(type, digits);
+    }
     Term text = toEngineText(term);
     return switch (term.type()) {
       case NUMERIC, REAL, DOUBLE, INTERVAL -> formatInJava(text, term, type);
@@ -300,7 +314,7 @@ final class Casts {
         type,
         text,
         new Term.Constant(value.type().name(), SqlType.TEXT),
-        new Term.Constant(Integer.toString(value.scale()), SqlType.INTEGER));
+        new Term.Constant(Integer.toString(value.scale().digitCount()), SqlType.INTEGER));
   }
 
   private static void checkConvertible(SqlType from, SqlType to) {

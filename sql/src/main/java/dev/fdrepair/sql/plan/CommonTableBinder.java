@@ -1,6 +1,7 @@
 package dev.fdrepair.sql.plan;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -50,11 +51,12 @@ final class CommonTableBinder implements Scope.CommonTable {
         }
         return items.bindBlock(block, mergeNames(alias), isOnlyItem);
       }
+      Block encoded = TextOutputs.encodeBlock(block);
       materialization =
           new Materialization(
               planner.createSource().getAlias(),
-              planner.translate(block),
-              block,
+              planner.translate(encoded),
+              encoded,
               boundary.isCorrelated());
     }
     referringScope.markCorrelatedBelow(materialization.isCorrelated() ? null : definingScope);
@@ -95,15 +97,19 @@ final class CommonTableBinder implements Scope.CommonTable {
     Block step = queries.bindQuery(union.right(), scope);
     List<SqlType> types = Lists.transform(first.outputs(), Term::type);
     checkStepTypes(step.outputs(), types);
+    step = queries.castOutputs(step, types);
+    // The recursion passes on only the values, so their digits are known only if they never change.
+    List<Term> columns =
+        Streams.zip(
+                first.outputs().stream(),
+                step.outputs().stream(),
+                (start, next) -> start.withScale(Scale.ofAlternatives(List.of(start, next))))
+            .toList();
     return queries.selectAll(
         "(WITH RECURSIVE %s AS ((%s) %s (%s)) SELECT * FROM %s)"
             .formatted(
-                name,
-                planner.translate(first),
-                union.operator(),
-                planner.translate(queries.castOutputs(step, types)),
-                name),
-        first);
+                name, planner.translate(first), union.operator(), planner.translate(step), name),
+        first.withOutputs(columns));
   }
 
   /** A cast to the first branch's type could round the recursive branch's values. */

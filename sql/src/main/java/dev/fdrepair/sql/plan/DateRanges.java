@@ -14,10 +14,21 @@ final class DateRanges {
   private static final Pattern YEAR_FIELD = Pattern.compile("(y|isoy|dec|c|mil(len|s?$)|j).*");
   private static final Pattern CENTURY_FIELD = Pattern.compile("(dec|c|mil(len|s?$)).*");
 
+  /** The engine accepts these words for any pattern. */
+  private static final Operator REFUSE_SPECIAL_WORD =
+      Operator.of(
+          """
+          CASE WHEN regexp_matches($0, '^\\s*(-?infinity|epoch)', 'i') THEN fdrepair_call('raise', \
+          'INVALID_DATETIME_FORMAT', 'the value "' || $0 || '" does not match the date pattern') ELSE $0 END\
+          """);
+
   private DateRanges() {}
 
   /** Replaces those of the operands of {@code function} that need a check. */
   static void guardOperands(String function, List<Term> operands) {
+    if (function.equals("to_date") || (function.equals("to_timestamp") && operands.size() == 2)) {
+      operands.set(0, REFUSE_SPECIAL_WORD.apply(SqlType.TEXT, operands.getFirst()));
+    }
     String field =
         !operands.isEmpty() && operands.getFirst() instanceof Term.Constant constant
             ? Ascii.toLowerCase(String.valueOf(constant.text()))

@@ -71,6 +71,10 @@ final class ExpressionBinder {
 
   /** Binds WHERE or ON, whose equalities outside any negation may look up keys. */
   Term bindFilter(Expression expression, String clause) {
+    return RandomDraws.separateCalls(bindLookups(expression, clause), planner);
+  }
+
+  private Term bindLookups(Expression expression, String clause) {
     var lookups = new Comparisons(casts, true);
     if (expression instanceof Expression.Quantified quantified
         && !quantified.isAll()
@@ -87,7 +91,8 @@ final class ExpressionBinder {
     if (name.equals("and") || name.equals("or")) {
       planner.countStep();
       return bindCall(
-          name, arguments.stream().map(term -> bindFilter(term, Ascii.toUpperCase(name))).toList());
+          name,
+          arguments.stream().map(term -> bindLookups(term, Ascii.toUpperCase(name))).toList());
     }
     if (name.equals("=")
         && arguments.size() == 2
@@ -141,7 +146,7 @@ final class ExpressionBinder {
           || term.type() == SqlType.DOUBLE) {
         scope.getRepeatability().recordOrderDependentPart();
       }
-      return term;
+      return RandomDraws.separateCalls(term, planner);
     }
     Term term = bindWithSharedSubject(call);
     if (call.arguments().isEmpty() && term.hasKind(Operator.Kind.VOLATILE)) {
@@ -181,7 +186,7 @@ final class ExpressionBinder {
 
   /** Lets {@code body} use {@code value} several times, although that may contain random(). */
   private Term bindOnce(Term value, UnaryOperator<Term> body) {
-    if (!value.contains(part -> part.hasKind(Operator.Kind.VOLATILE))) {
+    if (!value.isVolatile()) {
       return body.apply(value);
     }
     String name = planner.createSource().getAlias();
@@ -189,8 +194,8 @@ final class ExpressionBinder {
         body.apply(
             Operator.of(name, Operator.Kind.VOLATILE).apply(value.type()).withScale(value.scale()));
     return Operator.of("list_transform([$0], lambda " + name + ": $1)[1]", Operator.Kind.VOLATILE)
-        .apply(result.type(), value, result)
-        .withScale(result.scale());
+        .withScaleRule(new ScaleRule(ScaleRule.Kind.SELECTION, 1, 2))
+        .apply(result.type(), value, result);
   }
 
   /** A quoted name can be that of any form, so each form checks its number of arguments. */
@@ -221,6 +226,9 @@ final class ExpressionBinder {
       case "case" -> arguments.size() % 2 == 1 ? bindCase(arguments) : null;
       case "coalesce", "greatest", "least" ->
           Operator.of(name + "($*)")
+              .withScaleRule(
+                  ScaleRule.ofAllOperands(
+                      name.equals("coalesce") ? ScaleRule.Kind.COALESCE : ScaleRule.Kind.EXTREMUM))
               .apply(Casts.findCommonType(arguments), casts.unifyTypes(arguments));
       case "concat", "concat_ws" ->
           Operator.of(name + "($*)")
@@ -240,6 +248,13 @@ final class ExpressionBinder {
               .apply(SqlType.BOOLEAN, toCondition(operand, "IS TRUE"));
       case "fdrepair.in_split" ->
           Operator.IN_SPLIT.apply(SqlType.BOOLEAN, casts.coerce(operand, SqlType.TEXT, "a split"));
+      case Expression.REPEATED_ROW_ENTRY -> {
+        if (operand.isVolatile()) {
+          throw SqlException.ofUnsupported(
+              "random() before the last entry of rows that are compared by <, <=, > or >=");
+        }
+        yield operand;
+      }
       case "pg_typeof" ->
           new Term.Constant(Integer.toString(operand.type().getOid()), SqlType.REGTYPE);
       case "-" ->
@@ -265,6 +280,7 @@ final class ExpressionBinder {
             value,
             subject ->
                 Operator.of("CASE WHEN $1 THEN NULL ELSE $0 END")
+                    .withScaleRule(ScaleRule.ofAllOperands(ScaleRule.Kind.CASE))
                     .apply(value.type(), subject, comparisons.bindComparison("=", subject, right)));
       }
       case "~~", "~~*" -> bindLike(left, right, name.endsWith("*"));
@@ -275,6 +291,7 @@ final class ExpressionBinder {
       case "[]" ->
           Operator.of(
                   "list_extract($0, greatest(0, $1" + (left.type().isVector() ? " + 1))" : "))"))
+              .withScaleRule(ScaleRule.SELECTION)
               .apply(
                   left.type().getElementType(),
                   left,
@@ -302,6 +319,7 @@ final class ExpressionBinder {
     if (left.type().isArray() && right.type().isArray()) {
       List<Term> arrays = casts.unifyTypes(List.of(left, right));
       return Operator.of("CASE WHEN coalesce($0, $1) IS NOT NULL THEN list_concat($0, $1) END")
+          .withScaleRule(ScaleRule.SELECTION)
           .apply(arrays.getFirst().type(), arrays);
     }
     if ((!left.type().isString() && !right.type().isString())
@@ -335,15 +353,13 @@ final class ExpressionBinder {
                 .filter(index -> index % 2 == 1 || index == lastIndex)
                 .mapToObj(arguments::get)
                 .toList());
-    var template = new StringBuilder("CASE");
     List<Term> operands = new ArrayList<>();
     for (int index = 0; index < lastIndex; index += 2) {
-      template.append(" WHEN $%d THEN $%d".formatted(index, index + 1));
       operands.add(toCondition(arguments.get(index), "WHEN"));
       operands.add(casts.cast(arguments.get(index + 1), type));
     }
     operands.add(casts.cast(arguments.getLast(), type));
-    return Operator.of(template + " ELSE $" + lastIndex + " END").apply(type, operands);
+    return Operator.ofCase(lastIndex / 2).apply(type, operands);
   }
 
   private static Term bindArray(List<Term> elements, SqlType type) {
@@ -355,7 +371,7 @@ final class ExpressionBinder {
                   .toList()),
           type);
     }
-    return Operator.of("[$*]").apply(type, elements);
+    return Operator.of("[$*]").withScaleRule(ScaleRule.SELECTION).apply(type, elements);
   }
 
   private Term bindQuantified(Expression.Quantified quantified, Comparisons equalities) {

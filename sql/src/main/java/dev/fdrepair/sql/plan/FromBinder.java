@@ -56,7 +56,8 @@ record FromBinder(Planner planner) {
   }
 
   FromClause wrapBlock(Block block, QueryTree.Alias alias) {
-    return wrapSql("(" + planner.translate(block) + ")", alias, block.names(), block.outputs());
+    Block encoded = TextOutputs.encodeBlock(block);
+    return wrapSql("(" + planner.translate(encoded) + ")", alias, block.names(), encoded.outputs());
   }
 
   /** {@code sql} yields the columns {@code c0, c1, ...} with the types of {@code outputs}. */
@@ -134,10 +135,10 @@ record FromBinder(Planner planner) {
       value = bounds.getFirst();
       rows = formatSeries(bounds, function.hasOrdinality());
     } else {
-      value = expressions.bind(call);
+      value = TextOutputs.encodeColumn(List.of(expressions.bind(call))).getFirst();
       rows =
           function.hasOrdinality()
-              ? formatNumberedElements(value)
+              ? formatNumberedElements(TextOutputs.removeMarker(value))
               : "SELECT " + value.toSql() + " AS c0";
     }
     String name = function.alias().name();
@@ -263,6 +264,7 @@ record FromBinder(Planner planner) {
       case RIGHT -> right;
       case FULL ->
           Operator.of("coalesce($*)")
+              .withScaleRule(ScaleRule.ofAllOperands(ScaleRule.Kind.COALESCE))
               .apply(left.type(), planner.getCasts().unifyTypes(List.of(left, right)));
     };
   }

@@ -87,18 +87,28 @@ final class Functions {
           .getCasts()
           .cast(applyBody(name, "date_part($0, $1)", SqlType.BIGINT, operands, planner), type);
     }
-    Term call = applyBody(name, overload.body(), type, operands, planner);
-    boolean roundsToDigits =
-        (name.equals("round") || name.equals("trunc")) && type == SqlType.NUMERIC;
-    if (call instanceof Term.Call rounded
-        && (roundsToDigits || name.equals("ceil") || name.equals("floor"))) {
-      String digits =
-          operands.size() == 2 && operands.getLast() instanceof Term.Constant constant
-              ? constant.text()
-              : null;
-      return rounded.withScale(digits == null ? 0 : Integer.parseInt(digits));
-    }
-    return call;
+    Term result = applyBody(name, overload.body(), type, operands, planner);
+    return result instanceof Term.Call call && call.isNumeric() ? assignScale(name, call) : result;
+  }
+
+  private static Term assignScale(String name, Term.Call call) {
+    return switch (name) {
+      case "+", "-", "%", "mod", "abs" -> call.withScaleRule(ScaleRule.Kind.MAXIMUM);
+      case "*" -> call.withScaleRule(ScaleRule.Kind.PRODUCT);
+      case "/" -> call.withScale(Scale.ofFixed(call.scale().digitCount()));
+      case "unnest" -> call.withScaleRule(ScaleRule.Kind.SELECTION);
+      case "round", "trunc" -> {
+        if (call.operands().size() == 1) {
+          yield call.withScale(Scale.ZERO);
+        }
+        if (call.operands().getLast() instanceof Term.Constant digits) {
+          yield call.withScale(
+              Scale.ofFixed(Integer.parseInt(requireNonNullElse(digits.text(), "0"))));
+        }
+        yield call.withScaleRule(ScaleRule.Kind.ROUNDING).withScale(Scale.ZERO.toVariable());
+      }
+      default -> call.withScale(Scale.ZERO);
+    };
   }
 
   /** Returns the SQL of the list of all values that the function {@code call} yields, in order. */

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  *     the last numbered one, joined by {@code separator}. It never contains a user's text.
  * @param mergeTemplate combines the shards' results of a {@link Kind#MERGEABLE_AGGREGATE}
  */
-record Operator(String template, String separator, Kind kind, String mergeTemplate) {
+record Operator(
+    String template, String separator, Kind kind, String mergeTemplate, ScaleRule scaleRule) {
   static final Operator AND = new Operator("($*)", " AND ", Kind.SCALAR, "");
   static final Operator OR = new Operator("($*)", " OR ", Kind.SCALAR, "");
   static final Operator NOT = of("(NOT $0)");
@@ -59,6 +60,10 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
     }
   }
 
+  Operator(String template, String separator, Kind kind, String mergeTemplate) {
+    this(template, separator, kind, mergeTemplate, ScaleRule.NONE);
+  }
+
   static Operator of(String template) {
     return of(template, Kind.SCALAR);
   }
@@ -69,6 +74,20 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
 
   static Operator ofAggregate(String template, String mergeTemplate) {
     return new Operator(template, ", ", Kind.MERGEABLE_AGGREGATE, mergeTemplate);
+  }
+
+  /** The operands are the condition and the value of each branch, and then the value of ELSE. */
+  static Operator ofCase(int branchCount) {
+    var template = new StringBuilder("CASE");
+    for (int index = 0; index < 2 * branchCount; index += 2) {
+      template.append(" WHEN $%d THEN $%d".formatted(index, index + 1));
+    }
+    return of(branchCount == 0 ? "$0" : template + " ELSE $" + 2 * branchCount + " END")
+        .withScaleRule(ScaleRule.ofAllOperands(ScaleRule.Kind.CASE));
+  }
+
+  Operator withScaleRule(ScaleRule rule) {
+    return new Operator(template, separator, kind, mergeTemplate, rule);
   }
 
   /** Returns {@code $first, ...} for {@code count} operands. */
@@ -83,18 +102,27 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
   Term.Call apply(SqlType type, List<Term> operands) {
     long weight = 1;
     int depth = 0;
-    int scale = 0;
     for (Term operand : operands) {
       weight += operand.weight();
       depth = Math.max(depth, operand.depth() + 1);
-      scale =
-          type == SqlType.NUMERIC || type == SqlType.NUMERIC_ARRAY
-              ? Math.max(scale, operand.scale())
-              : 0;
     }
     RowLimits.checkLimit("the size of an expanded expression", weight, MAX_WEIGHT);
     RowLimits.checkLimit("the nesting depth of an expanded expression", depth, MAX_DEPTH);
+    Scale scale =
+        type == SqlType.NUMERIC || type == SqlType.NUMERIC_ARRAY
+            ? scaleRule.computeScale(operands)
+            : Scale.ZERO;
     return new Term.Call(this, operands, type, scale, weight, depth);
+  }
+
+  boolean repeatsOperand(int index) {
+    String number = Integer.toString(index);
+    return PLACEHOLDER
+            .matcher(template)
+            .results()
+            .filter(match -> match.group(1).equals(number))
+            .count()
+        > 1;
   }
 
   String formatCall(List<String> operandView) {

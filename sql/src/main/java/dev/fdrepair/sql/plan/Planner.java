@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.plan;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.engine.EngineQuery;
@@ -44,6 +45,7 @@ public final class Planner implements AutoCloseable {
   private final Map<List<@Nullable String>, Relation> relationsByName = new HashMap<>();
   private final List<ScanSource> scans = new ArrayList<>();
   private @Nullable Inputs inputs;
+  private @Nullable SubqueryResults sharedResults;
   private int sourceCount;
   private int stepCount;
   private int queryDepth;
@@ -59,6 +61,12 @@ public final class Planner implements AutoCloseable {
     this.isDescribing = isDescribing;
     this.casts = new Casts(context);
     this.expansion = new Expansion(context::getMemory, parameters);
+  }
+
+  /** Makes this planner one of several that evaluate the same expressions for a statement. */
+  public Planner shareSubqueries(SubqueryResults results) {
+    sharedResults = results;
+    return this;
   }
 
   public QueryPlan planQuery(QueryTree query) {
@@ -153,6 +161,10 @@ public final class Planner implements AutoCloseable {
 
   boolean isDescribing() {
     return isDescribing;
+  }
+
+  @Nullable SubqueryResults getSharedResults() {
+    return sharedResults;
   }
 
   Casts getCasts() {
@@ -255,9 +267,10 @@ public final class Planner implements AutoCloseable {
   RowStream execute(Block block) {
     retainVersions();
     RowStream directRows = DirectRead.tryRead(block);
-    if (directRows != null) {
-      return directRows;
-    }
+    return directRows != null ? directRows : executeInEngine(TextOutputs.encodeBlock(block));
+  }
+
+  private RowStream executeInEngine(Block block) {
     Block finalStage = divideBlock(block);
     if (finalStage.isProjection() && finalStage.from().sources().size() == 1) {
       getInputs().markStreamed(finalStage.from().sources().getFirst());
@@ -268,7 +281,7 @@ public final class Planner implements AutoCloseable {
                 "(" + finalStage.toSql() + ")",
                 new QueryTree.Alias("", List.of()),
                 block.names(),
-                block.outputs());
+                Lists.transform(block.outputs(), TextOutputs::removeMarker));
     String sql =
         Block.ofProjection(
                 result,
@@ -312,7 +325,9 @@ public final class Planner implements AutoCloseable {
       if (cell != null && !output.type().isString()) {
         row.set(
             index,
-            Value.of(PureFunctions.formatValue(cell.toString(), output.type(), output.scale())));
+            Value.of(
+                PureFunctions.formatValue(
+                    cell.toString(), output.type(), output.scale().digitCount())));
       }
     }
     return row;

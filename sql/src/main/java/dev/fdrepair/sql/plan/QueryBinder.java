@@ -75,7 +75,7 @@ record QueryBinder(Planner planner) {
     if (definitions.isEmpty()) {
       return block;
     }
-    block = block.mapResultTerms(planner.getCasts()::resolveUnknown);
+    block = TextOutputs.encodeBlock(block.mapResultTerms(planner.getCasts()::resolveUnknown));
     return selectAll(
         "(WITH %s %s)".formatted(String.join(", ", definitions), planner.translate(block)), block);
   }
@@ -97,17 +97,52 @@ record QueryBinder(Planner planner) {
   }
 
   private FromClause bindSetOperation(QueryTree.SetOperation operation, Scope scope) {
-    Block left = bindQuery(operation.left(), scope);
-    Block right = bindQuery(operation.right(), scope);
+    Block left = bindBranch(operation.left(), scope);
+    Block right = bindBranch(operation.right(), scope);
     List<SqlType> types = findColumnTypes(List.of(left.outputs(), right.outputs()));
     left = castOutputs(left, types);
+    right = castOutputs(right, types);
+    String operator = operation.operator();
+    if (operator.startsWith("union")) {
+      List<List<Term>> outputs = encodeColumns(List.of(left.outputs(), right.outputs()));
+      left = TextOutputs.replaceOutputs(left, outputs.getFirst());
+      right = TextOutputs.replaceOutputs(right, outputs.getLast());
+    }
+    // Equal numbers can have different texts, so a separate step removes the duplicates.
+    boolean needsDistinct =
+        operator.equals("union") && left.outputs().stream().anyMatch(TextOutputs::isEncoded);
     String sql =
         "((%s) %s (%s))"
             .formatted(
                 planner.translate(left),
-                operation.operator(),
-                planner.translate(castOutputs(right, types)));
-    return new FromBinder(planner).wrapSql(sql, NO_ALIAS, left.names(), left.outputs());
+                needsDistinct ? "union all" : operator,
+                planner.translate(right));
+    var items = new FromBinder(planner);
+    if (needsDistinct) {
+      Block rows = selectAll(sql, left);
+      return items.wrapBlock(rows.withDistinctKeys(rows.outputs()), NO_ALIAS);
+    }
+    return items.wrapSql(sql, NO_ALIAS, left.names(), left.outputs());
+  }
+
+  /** Returns a block whose outputs can be converted without drawing their random keys again. */
+  private Block bindBranch(QueryTree query, Scope scope) {
+    Block block = bindQuery(query, scope);
+    return block.outputs().stream().anyMatch(block::isRandomKey)
+        ? selectAll("(" + planner.translate(block) + ")", block)
+        : block;
+  }
+
+  /** Applies {@link TextOutputs#encodeColumn} to each column of {@code rows}. */
+  private static List<List<Term>> encodeColumns(List<List<Term>> rows) {
+    List<List<Term>> columns =
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(
+                index -> TextOutputs.encodeColumn(Lists.transform(rows, row -> row.get(index))))
+            .toList();
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> columns.stream().map(column -> column.get(index)).toList())
+        .toList();
   }
 
   private FromClause bindValues(QueryTree.Values values, Scope scope) {
@@ -115,12 +150,13 @@ record QueryBinder(Planner planner) {
         values.rows().stream().map(new ExpressionBinder(planner, scope)::bindAll).toList();
     List<SqlType> types = findColumnTypes(rows);
     List<Term> tuples = new ArrayList<>();
-    for (List<Term> row : rows) {
-      tuples.add(
-          Operator.of("($*)")
-              .apply(
-                  SqlType.RECORD,
-                  Streams.zip(row.stream(), types.stream(), planner.getCasts()::cast).toList()));
+    List<List<Term>> typedRows =
+        rows.stream()
+            .map(
+                row -> Streams.zip(row.stream(), types.stream(), planner.getCasts()::cast).toList())
+            .toList();
+    for (List<Term> row : encodeColumns(typedRows)) {
+      tuples.add(Operator.of("($*)").apply(SqlType.RECORD, row));
       checkRowLevel(tuples.getLast(), "VALUES");
     }
     String columns =

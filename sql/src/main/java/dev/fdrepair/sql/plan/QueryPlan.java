@@ -38,13 +38,17 @@ public final class QueryPlan {
 
   /** Returns the plan of the cells that this plan's values store. */
   public QueryPlan castToText() {
-    Block input = block.isDistinct() ? selectAll() : block;
+    Block input =
+        block.isDistinct() || block.outputs().stream().anyMatch(block::isRandomKey)
+            ? selectAll()
+            : block;
     return new QueryPlan(
         planner,
-        input.withOutputs(
-            input.outputs().stream()
-                .map(output -> planner.getCasts().cast(output, SqlType.TEXT))
-                .toList()));
+        TextOutputs.aggregateKeyDigits(
+            input.withOutputs(
+                input.outputs().stream()
+                    .map(output -> planner.getCasts().cast(output, SqlType.TEXT))
+                    .toList())));
   }
 
   /**

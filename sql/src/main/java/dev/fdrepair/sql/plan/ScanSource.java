@@ -45,7 +45,8 @@ final class ScanSource extends Source {
   }
 
   Term.Column getColumn(int index) {
-    return new Term.Column(this, index, relation.getColumns().getFields().get(index).type(), 0);
+    return new Term.Column(
+        this, index, relation.getColumns().getFields().get(index).type(), Scale.ZERO);
   }
 
   boolean isKeyColumn(int index) {

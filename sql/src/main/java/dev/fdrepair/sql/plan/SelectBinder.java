@@ -11,7 +11,9 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class SelectBinder {
   private final ExpressionBinder expressions;
   private final List<String> names = new ArrayList<>();
   private final List<Term> outputs = new ArrayList<>();
+
+  /** A key with the same text as such an output is that output, and draws no other number. */
+  private final Map<Expression, Term> randomOutputs = new HashMap<>(0);
 
   SelectBinder(Planner planner, FromClause from, Scope outerScope) {
     this.planner = planner;
@@ -86,6 +91,9 @@ final class SelectBinder {
       addColumn(column);
     } else {
       Term term = expressions.bind(item.expression());
+      if (term.isVolatile()) {
+        randomOutputs.putIfAbsent(item.expression(), term);
+      }
       addOutput(
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()), term);
     }
@@ -124,7 +132,8 @@ final class SelectBinder {
         return output.term();
       }
     }
-    return expressions.bind(key);
+    Term output = randomOutputs.isEmpty() ? null : randomOutputs.get(key);
+    return output != null ? output : expressions.bind(key);
   }
 
   /** An exact name precedes one in another letter case, wherever that is. */
@@ -151,9 +160,13 @@ final class SelectBinder {
         select.having() == null
             ? Term.Constant.TRUE
             : expressions.bindCondition(select.having(), "HAVING");
-    Block grouped = block.withInput(from, block.conjuncts(), new Block.Grouping(keys, having));
+    Block grouped =
+        TextOutputs.aggregateKeyDigits(
+            block.withInput(from, block.conjuncts(), new Block.Grouping(keys, having)));
     grouped.streamResultTerms().forEach(term -> checkGrouped(term, keys));
-    return grouped;
+    return keys.isEmpty() && scope.isCorrelated()
+        ? new AggregateSeparator(planner, grouped).separateIfNeeded()
+        : grouped;
   }
 
   /** Adds the columns that a grouped primary key determines to {@code keys}, and refuses others. */

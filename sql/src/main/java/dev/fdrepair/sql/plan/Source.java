@@ -23,11 +23,13 @@ class Source {
     return "t" + id;
   }
 
-  /** Returns a column with the type and scale of each of {@code terms}. */
+  /** Returns the value of each column, given the {@code terms} that output them. */
   final List<Term> createColumns(List<Term> terms) {
     return IntStream.range(0, terms.size())
         .<Term>mapToObj(index ->
-            new Term.Column(this, index, terms.get(index).type(), terms.get(index).scale()))
+            TextOutputs.decodeResult(
+                terms.get(index),
+                new Term.Column(this, index, terms.get(index).type(), terms.get(index).scale())))
         .toList();
   }
 

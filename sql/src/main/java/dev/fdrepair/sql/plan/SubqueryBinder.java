@@ -21,17 +21,25 @@ final class SubqueryBinder {
   private static final int MAX_INLINED_CHARACTERS = 1 << 20;
 
   private final Planner planner;
+  private final QueryTree query;
   private final Block block;
   private final boolean isCorrelated;
+  private final boolean isVolatile;
   private final boolean runsFirst;
 
   SubqueryBinder(Planner planner, Scope scope, QueryTree query) {
     Scope boundary = scope.createChild();
     planner.recordRepeatedPlan();
     this.planner = planner;
+    this.query = query;
+    int volatileCount = scope.getRepeatability().getVolatileCount();
     this.block = new QueryBinder(planner).bindTypedQuery(query, boundary);
+    this.isVolatile = scope.getRepeatability().getVolatileCount() > volatileCount;
     this.isCorrelated = boundary.isCorrelated();
-    this.runsFirst = !isCorrelated && !planner.isDescribing() && scope.readsTable();
+    this.runsFirst =
+        !isCorrelated
+            && !planner.isDescribing()
+            && (scope.readsTable() || planner.getSharedResults() != null);
   }
 
   Term bindValue(Expression.Subquery.Kind kind) {
@@ -41,16 +49,10 @@ final class SubqueryBinder {
           : Operator.of("EXISTS ($0)").apply(SqlType.BOOLEAN, toTerm(block));
     }
     Term output = getOnlyOutput();
-    if (kind == Expression.Subquery.Kind.ARRAY) {
-      return Operator.of("ARRAY($0)").apply(output.type().getArrayType(), toTerm(block));
-    }
-    if (!runsFirst || !hasLiteral(output.type())) {
-      if (!isCorrelated) {
-        return Operator.UNCORRELATED_VALUE.apply(output.type(), toTerm(block));
-      }
-      // A condition would evaluate the subquery also for rows that the other conditions remove.
-      return Operator.of(output.type().isString() ? EngineSql.formatReservedText("($0)") : "($0)")
-          .apply(output.type(), toTerm(block));
+    if (kind == Expression.Subquery.Kind.ARRAY || !runsFirst || !hasLiteral(output.type())) {
+      Block encoded = TextOutputs.encodeBlock(block);
+      return TextOutputs.decodeResult(
+          encoded.outputs().getFirst(), wrapSubquery(kind, toTerm(encoded)));
     }
     List<Term> values = fetchValues(1);
     if (values.size() > 1) {
@@ -61,12 +63,25 @@ final class SubqueryBinder {
     return values.isEmpty() ? new Term.Constant(null, output.type()) : values.getFirst();
   }
 
+  private Term wrapSubquery(Expression.Subquery.Kind kind, Term subquery) {
+    SqlType type = subquery.type();
+    if (kind == Expression.Subquery.Kind.ARRAY) {
+      return Operator.of("ARRAY($0)").apply(type.getArrayType(), subquery);
+    }
+    if (!isCorrelated) {
+      return Operator.UNCORRELATED_VALUE.apply(type, subquery);
+    }
+    // A condition would evaluate the subquery also for rows that the other conditions remove.
+    return Operator.of(type.isString() ? EngineSql.formatReservedText("($0)") : "($0)")
+        .apply(type, subquery);
+  }
+
   /** {@code operator} is one of {@link Comparisons#OPERATORS}. */
   Term bindQuantified(String operator, boolean isAll, Term left) {
     var comparisons = new Comparisons(planner.getCasts());
     Term output = getOnlyOutput();
     // The engine evaluates the subject of a list once for each member.
-    boolean isStable = !left.contains(term -> term.hasKind(Operator.Kind.VOLATILE));
+    boolean isStable = !left.isVolatile();
     if (runsFirst && isStable && hasLiteral(output.type()) && operator.equals(isAll ? "<>" : "=")) {
       List<Term> values = fetchValues(MAX_INLINED_VALUES);
       if (values.size() <= MAX_INLINED_VALUES
@@ -92,6 +107,13 @@ final class SubqueryBinder {
 
   /** Returns the first column of at most one more than {@code maxCount} rows. */
   private List<Term> fetchValues(int maxCount) {
+    SubqueryResults results = planner.getSharedResults();
+    return results == null
+        ? readValues(maxCount)
+        : results.getValues(query, () -> readValues(maxCount));
+  }
+
+  private List<Term> readValues(int maxCount) {
     SqlType type = block.outputs().getFirst().type();
     List<Term> values = new ArrayList<>();
     try (RowStream rows =
@@ -112,8 +134,13 @@ final class SubqueryBinder {
     return block.outputs().getFirst();
   }
 
-  private Term toTerm(Block query) {
-    Term output = query.outputs().getFirst();
-    return new Term.Subquery(planner.translate(query), output.type(), output.scale(), isCorrelated);
+  private Term toTerm(Block rows) {
+    if (isVolatile && !isCorrelated && planner.getSharedResults() != null) {
+      throw SqlException.ofUnsupported(
+          "this uncorrelated subquery with random() in the DO UPDATE of several rows",
+          "compute its value in the rows of the INSERT, and use excluded");
+    }
+    Term output = rows.outputs().getFirst();
+    return new Term.Subquery(planner.translate(rows), output.type(), output.scale(), isCorrelated);
   }
 }

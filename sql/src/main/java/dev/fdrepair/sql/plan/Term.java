@@ -21,9 +21,21 @@ sealed interface Term {
 
   SqlType type();
 
-  /** Returns the least number of fraction digits with which a numeric value is printed. */
-  default int scale() {
-    return 0;
+  Scale scale();
+
+  default Term withScale(Scale newScale) {
+    return scale().equals(newScale)
+        ? this
+        : Operator.of("$0").apply(type(), this).withScale(newScale);
+  }
+
+  default boolean isNumeric() {
+    return type() == SqlType.NUMERIC || type() == SqlType.NUMERIC_ARRAY;
+  }
+
+  /** Whether a second evaluation can have another value. */
+  default boolean isVolatile() {
+    return contains(part -> part.hasKind(Operator.Kind.VOLATILE));
   }
 
   default List<Term> operands() {
@@ -89,11 +101,17 @@ sealed interface Term {
     }
 
     @Override
-    public int scale() {
+    public Scale scale() {
       String text = text();
-      return type() == SqlType.NUMERIC && text != null
-          ? Math.clamp(new BigDecimal(text).scale(), 0, EngineSql.NUMERIC_SCALE)
-          : 0;
+      if (text == null || !isNumeric()) {
+        return Scale.ZERO;
+      }
+      return type().isArray()
+          ? Scale.ofAlternatives(
+              ArrayText.parseElements(text).stream()
+                  .map(element -> new Constant(element, SqlType.NUMERIC))
+                  .toList())
+          : Scale.ofFixed(new BigDecimal(text).scale());
     }
 
     @Override
@@ -119,7 +137,7 @@ sealed interface Term {
   }
 
   /** A column of an item of FROM. */
-  record Column(Source source, int index, SqlType type, int scale) implements Term {
+  record Column(Source source, int index, SqlType type, Scale scale) implements Term {
     @Override
     public String toSql() {
       return source.getAlias() + ".c" + index;
@@ -127,7 +145,7 @@ sealed interface Term {
   }
 
   /** A translated subquery, without parentheses. */
-  record Subquery(String sql, SqlType type, int scale, boolean isCorrelated) implements Term {
+  record Subquery(String sql, SqlType type, Scale scale, boolean isCorrelated) implements Term {
     @Override
     public long weight() {
       return 1 + sql.length() / Constant.CHARACTERS_PER_WEIGHT;
@@ -141,18 +159,17 @@ sealed interface Term {
 
   /** Created by {@link Operator#apply}. */
   record Call(
-      Operator operator, List<Term> operands, SqlType type, int scale, long weight, int depth)
+      Operator operator, List<Term> operands, SqlType type, Scale scale, long weight, int depth)
       implements Term {
     private static final int MAX_LISTED_CONSTANT_COUNT = 500;
 
-    Call withScale(int newScale) {
-      return new Call(
-          operator,
-          operands,
-          type,
-          Math.clamp(newScale, 0, EngineSql.NUMERIC_SCALE),
-          weight,
-          depth);
+    @Override
+    public Call withScale(Scale newScale) {
+      return new Call(operator, operands, type, newScale, weight, depth);
+    }
+
+    Call withScaleRule(ScaleRule.Kind kind) {
+      return operator.withScaleRule(ScaleRule.ofAllOperands(kind)).apply(type, operands);
     }
 
     Call mapOperands(UnaryOperator<Term> function) {
@@ -161,8 +178,13 @@ sealed interface Term {
 
     @Override
     public String toSql() {
-      return formatLongList()
-          .orElseGet(() -> operator.formatCall(Lists.transform(operands, Term::toSql)));
+      return formatLongList().orElseGet(this::formatOperands);
+    }
+
+    private String formatOperands() {
+      List<String> texts = List.copyOf(Lists.transform(operands, Term::toSql));
+      return RandomDraws.formatSharedOperands(this, texts)
+          .orElseGet(() -> operator.formatCall(texts));
     }
 
     /** The engine takes 12 KB for each constant of IN. */

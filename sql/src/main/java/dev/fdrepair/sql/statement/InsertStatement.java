@@ -9,6 +9,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
+import dev.fdrepair.sql.plan.SubqueryResults;
 import dev.fdrepair.sql.relation.Columns;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.Selection;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,14 +114,20 @@ public record InsertStatement(
               ? List.of()
               : planner.listReferencedColumns(session.openWriteTarget(table));
     }
+    var subqueries = new SubqueryResults();
+    Supplier<Planner> rowPlanners =
+        rows.size() > 1
+            ? () -> session.createPlanner(arguments).shareSubqueries(subqueries)
+            : () -> session.createPlanner(arguments);
     var changes = new ChangeSet(table);
     for (NewRow row : rows) {
       List<RowChange> alternatives =
           returning == null && sourceColumns.isEmpty()
-              ? createChanges(row, updater, arguments)
+              ? createChanges(row, updater, rowPlanners)
               : List.of();
       if (alternatives.isEmpty()) {
-        return writeAfterReads(session, arguments, table, rows, sourceColumns, returning);
+        return writeAfterReads(
+            session, arguments, rowPlanners, table, rows, sourceColumns, returning);
       }
       alternatives.forEach(changes::addChange);
     }
@@ -228,7 +236,7 @@ public record InsertStatement(
 
   /** Returns changes of which at most one applies, or none if the row must be read first. */
   private List<RowChange> createChanges(
-      NewRow row, @Nullable RowChanger updater, List<Datum> arguments) {
+      NewRow row, @Nullable RowChanger updater, Supplier<Planner> rowPlanners) {
     if (updater == null) {
       return List.of(
           row.toChange(
@@ -236,7 +244,7 @@ public record InsertStatement(
     }
     Columns columns = updater.table().columns();
     Expression where = requireNonNull(onConflict).where();
-    try (Planner planner = updater.session().createPlanner(arguments)) {
+    try (Planner planner = rowPlanners.get()) {
       QueryPlan plan = updater.planChange(planner, where, row.toNamedCells(columns.getSchema()));
       Optional<List<@Nullable Value>> values = plan.findConstants();
       Optional<Selection> selection = plan.findSelection();
@@ -258,6 +266,7 @@ public record InsertStatement(
   private int writeAfterReads(
       Session session,
       List<Datum> arguments,
+      Supplier<Planner> rowPlanners,
       OpenTable table,
       List<NewRow> rows,
       List<Integer> sourceColumns,
@@ -293,7 +302,7 @@ public record InsertStatement(
           session.addSkippedChange(table, row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
         }
       } else {
-        try (Planner planner = session.createPlanner(arguments)) {
+        try (Planner planner = rowPlanners.get()) {
           QueryPlan plan =
               updater.planChange(
                   planner,

@@ -10,6 +10,9 @@ public sealed interface Expression {
   Expression NULL = new Literal(Datum.NULL);
   Expression TRUE = new Literal(Datum.ofBoolean(true));
 
+  /** The function that marks an entry which the expanded comparison of two rows evaluates twice. */
+  String REPEATED_ROW_ENTRY = "repeated row entry";
+
   static Call call(String name, Expression... arguments) {
     return new Call(name, List.of(arguments));
   }

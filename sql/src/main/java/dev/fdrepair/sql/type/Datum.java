@@ -1,6 +1,7 @@
 package dev.fdrepair.sql.type;
 
 import com.google.common.primitives.Longs;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,15 @@ public record Datum(@Nullable String text, SqlType type) {
     return new Datum(SqlType.formatBoolean(flag), SqlType.BOOLEAN);
   }
 
-  /** Gives a numeric literal the narrowest type that PostgreSQL would. */
+  /**
+   * Gives a numeric literal the narrowest type that PostgreSQL would. An exponent with a sign is
+   * how drivers such as psycopg2 write a parameter, so that literal gets a parameter's text.
+   */
   public static Datum ofNumber(String text) {
+    if (text.contains("+") || text.contains("-")) {
+      return new Datum(
+          TextFormat.normalizeText(text, SqlType.NUMERIC, ZoneOffset.UTC), SqlType.NUMERIC);
+    }
     Long number = Longs.tryParse(text);
     if (number == null) {
       return new Datum(text, SqlType.NUMERIC);

@@ -24,7 +24,8 @@ public final class Spellings {
       return SqlType.parseBoolean(text) ? TRUE_SPELLINGS : FALSE_SPELLINGS;
     }
     return Stream.of(text, Ascii.toUpperCase(text))
-        .flatMap(digits -> Stream.of(digits, "{" + digits + "}", digits.replace("-", "")))
+        .flatMap(digits -> Stream.of(digits, digits.replace("-", "")))
+        .flatMap(digits -> Stream.of(digits, "{" + digits + "}"))
         .collect(ImmutableSet.toImmutableSet());
   }
 

@@ -41,6 +41,7 @@ class SemanticsTest {
           v <> true | t;True;FALSE;oFF;x | FALSE;oFF
           v = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x | A0EEBC999C0B4EF8BB6D6BB9BD380A11
           v <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x;b0eebc999c0b4ef8bb6d6bb9bd380a11 | b0eebc999c0b4ef8bb6d6bb9bd380a11
+          v = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | {a0eebc999c0b4ef8bb6d6bb9bd380a11};x | {a0eebc999c0b4ef8bb6d6bb9bd380a11}
           v::uuid = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11' | {a0eebc999c0b4ef8bb6d6bb9bd380a11} | {a0eebc999c0b4ef8bb6d6bb9bd380a11}
           v = ANY (ARRAY[lower(v)::uuid]) | A0EEBC999C0B4EF8BB6D6BB9BD380A11 | A0EEBC999C0B4EF8BB6D6BB9BD380A11
           v::uuid = ANY ('{A0eebc999c0b4ef8bb6d6bb9bd380a11}') | A0EEBC999C0B4EF8BB6D6BB9BD380A11 | A0EEBC999C0B4EF8BB6D6BB9BD380A11
@@ -113,6 +114,14 @@ class SemanticsTest {
           FEATURE_NOT_SUPPORTED       | infinity               | v::date - date '2026-01-31'
           FEATURE_NOT_SUPPORTED       | 0044-03-15 BC          | extract(year FROM v::timestamptz)
           DATATYPE_MISMATCH           | a | (WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n * 1.5 FROM r WHERE n < 3) SELECT max(n) FROM r)
+          INVALID_DATETIME_FORMAT     | infinity               | to_date(v, 'YYYY-MM-DD')
+          INVALID_DATETIME_FORMAT     | Epoch                  | to_timestamp(v, 'YYYY-MM-DD')
+          INVALID_PARAMETER_VALUE     | a,b                    | split_part(v, ',', 0)
+          FEATURE_NOT_SUPPORTED       | baac                   | regexp_replace(v, 'a*', 'X', 'g')
+          FEATURE_NOT_SUPPORTED       | a                      | (floor(random() * 3), v) <= (1, 'a')
+          FEATURE_NOT_SUPPORTED       | a                      | max(CASE v WHEN 'a' THEN 1.5 ELSE 2.25 END)::text
+          NUMERIC_VALUE_OUT_OF_RANGE  | a | (SELECT variance(n) FROM (VALUES (1e15), (1)) s(n))
+          FEATURE_NOT_SUPPORTED       | a | (WITH RECURSIVE s AS (SELECT * FROM t), t AS (SELECT 1) SELECT count(*) FROM s)
           AMBIGUOUS_COLUMN            | a | EXISTS (SELECT 1 FROM (SELECT 'b' AS "V") s WHERE "V" = v)
           """)
   void refusesWhatItWouldHaveToGuess(SqlState expectedState, String cell, String value) {
@@ -149,6 +158,16 @@ class SemanticsTest {
           SELECT date_trunc('hour', timestamptz '2026-11-01 01:30-04') @ 2026-11-01 01:00:00-04
           SELECT date_trunc('minute', timestamptz '2026-11-01 01:30:20-05') @ 2026-11-01 01:30:00-05
           SELECT date_trunc('hour', timestamptz 'infinity') @ infinity
+          SELECT (SELECT count(*) + (SELECT count(*) FROM t c WHERE c.v = a.v) FROM t b WHERE b.v < a.v) FROM t a WHERE id IN (0, 1) ORDER BY 1 @ 1;2
+          SELECT (SELECT count(*) FROM t b WHERE b.v < a.v HAVING count(*) >= (SELECT count(*) FROM t c WHERE c.v = a.v)) FROM t a WHERE id IN (0, 1) ORDER BY 1 @ 1;null
+          SELECT count(*) > 0 FROM t WHERE random() BETWEEN 0.6 AND 0.4 @ t
+          SELECT sum(random()) = sum(random()) FROM t @ f
+          SELECT count(*) FROM t WHERE substr('abc', (floor(random() * 2) * 4 - 2)::int) NOT IN ('abc', 'bc') @ 0
+          SELECT count(*) FROM (SELECT floor(random() * 2) + 1 FROM t GROUP BY floor(random() * 2)) s @ 2
+          SELECT reverse('ae' || chr(769)) = chr(769) || 'ea' @ t
+          SELECT split_part('a', '', NULL) @ null
+          SELECT string_agg(v, NULL ORDER BY v) FROM t WHERE id IN (1, 2) @ 12
+          SELECT regexp_replace('a b', '^| +', '_', 'g') || regexp_replace(' c ', ' *', '', 'g') @ _a_bc
           SELECT ascii(upper(chr(223))) @ 223
           SELECT to_char(date 'infinity', 'YYYY') @ null
           SELECT make_date(-44, 3, 15) @ 0044-03-15 BC
@@ -159,5 +178,37 @@ class SemanticsTest {
     queries.setCells(IntStream.range(0, 500).mapToObj(Integer::toString).toArray(String[]::new));
 
     assertThat(queries.selectCells(query)).isEqualTo(expected);
+  }
+
+  /** Each query has one column, and the table has the cells 1 and 2.50. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT unnest('{7.10, 3}'::numeric[]) @ 3;7.10
+          SELECT k * 2.0 + 1 FROM unnest('{7.10, 3}'::numeric[]) WITH ORDINALITY u(k) @ 7.0;15.200
+          SELECT (ARRAY[7.10, 3])[length(v) / 3 + 1] FROM t @ 3;7.10
+          VALUES (1), (2.50), (0.125) @ 0.125;1;2.50
+          SELECT 1.50 UNION SELECT 2 UNION SELECT 2 UNION ALL SELECT 0.125 @ 0.125;1.50;2
+          SELECT count(*) * 1.5 * 1.0 FROM (SELECT 1.50 UNION SELECT 1.5) s @ 1.50
+          SELECT CASE v WHEN '1' THEN 7 ELSE 0.120 END FROM t @ 0.120;7
+          SELECT DISTINCT coalesce(nullif(v, '1')::numeric, 0.000) FROM t @ 0.000;2.50
+          SELECT greatest(v::numeric, 2.0) + 1 FROM t GROUP BY v::numeric @ 3.0;3.50
+          SELECT k FROM unnest('{7.10, 7.10, 3}'::numeric[]) k GROUP BY k @ 3;7.10
+          SELECT sum(CASE v WHEN '1' THEN 1.5 WHEN '3' THEN 0.125 ELSE 0.50 END) FROM t @ 2.00
+          SELECT (SELECT CASE b.v WHEN '1' THEN 7 ELSE 0.120 END FROM t b WHERE b.v = t.v) FROM t @ 0.120;7
+          SELECT round(1.5, length(v)) FROM t @ 1.5;1.5000
+          SELECT ceiling(v::numeric(5, 2)) FROM t @ 1;3
+          SELECT 1E+3 @ 1000
+          """)
+  void numericHasTheDigitsOfPostgres(String query, String expected) {
+    queries.setCells("1", "2.50");
+
+    assertThat(queries.selectCells(query).split(";", -1))
+        .containsExactlyInAnyOrder(expected.split(";", -1));
+    assertThat(queries.selectCells("SELECT n::text FROM (" + query + ") s(n) ORDER BY s.n"))
+        .isEqualTo(expected);
   }
 }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The SQL statements of a {@link ReadWorkload}, with the default settings. They throw
@@ -45,6 +47,43 @@ record JdbcTeamClient(JdbcConnectionPool pool, String tableName) {
             return update.executeUpdate();
           }
         });
+  }
+
+  /**
+   * Lists the rows of {@code team} in one statement of a transaction, and writes each by its key in
+   * another. A load between them adds a row, so the commit must fail.
+   */
+  void updateTeamByKeys(String team, String token) {
+    var _ =
+        pool.executeRequest(connection ->
+            runTransaction(
+                connection,
+                "SELECT item FROM %s WHERE team = '%s'".formatted(tableName, team),
+                items -> {
+                  try (Statement statement = connection.createStatement()) {
+                    for (String item : items) {
+                      statement.addBatch(
+                          "UPDATE %s SET token = '%s' WHERE owner = '%s' AND item = '%s'"
+                              .formatted(
+                                  tableName,
+                                  token,
+                                  TeamTable.getOwner(team, Integer.parseInt(item)),
+                                  item));
+                    }
+                    statement.executeBatch();
+                    statement.execute("COMMIT");
+                  }
+                  return new Rows(List.of(), 0);
+                }));
+  }
+
+  /** Reads the rows of a fixed {@code team} by their keys. */
+  Rows readKeys(String team, boolean isInTransaction) {
+    String keys =
+        IntStream.range(0, TeamTable.MEMBER_COUNT + 2)
+            .mapToObj(item -> "('%s', '%d')".formatted(TeamTable.getOwner(team, item), item))
+            .collect(Collectors.joining(", "));
+    return runQuery("SELECT * FROM %s WHERE (owner, item) IN (" + keys + ")", isInTransaction);
   }
 
   /** Returns the new value. The driver repeats the statement if its result has gained a column. */

@@ -184,6 +184,23 @@ public final class ReadWorkload {
         random.split(),
         MAX_READ_DELAY,
         _ -> recordRead("SQL splits", WRITTEN_TEAMS, sql::readSplits));
+    startLoop(
+        random.split(),
+        MAX_READ_DELAY,
+        choices -> {
+          String team = chooseElement(choices, TeamTable.FIXED_TEAMS);
+          recordRead(
+              "SQL keys",
+              List.of(team),
+              () -> sql.readKeys(team, /* isInTransaction= */ choices.nextBoolean()));
+        });
+    startLoop(
+        random.split(),
+        MAX_WRITE_DELAY,
+        _ ->
+            recordWrite(
+                TeamTable.LOADED_TEAM,
+                token -> sql.updateTeamByKeys(TeamTable.LOADED_TEAM, token)));
   }
 
   /** A failed request other than a write constrains nothing. */

@@ -199,6 +199,26 @@ class ReadConsistencyTest {
   }
 
   @Test
+  void shardOfAnEarlierHandleHasAllOrNothingOfAWrite() {
+    List<Key> keys =
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(row -> Key.of("" + row))
+            .filter(key -> table.getShard(key) == 0)
+            .toList();
+    writeCity(keys, "earlier");
+    fixture.splitShards(8 * table.getShardCount());
+    try (TableView version = table.pinVersion();
+        RowCursor rows = version.scanShard(0, Scan.ALL)) {
+      writeCity(keys, "later");
+
+      assertThat(rows.toList())
+          .extracting(row -> row.getText("city"))
+          .hasSameSizeAs(keys)
+          .containsOnly("earlier");
+    }
+  }
+
+  @Test
   void updateAfterALookupLiesOnOneSideOfALoad() {
     executeAcrossLoad(
         "UPDATE contacts SET city = 'updated' WHERE zip = 'zip0'",
