@@ -30,9 +30,14 @@ statement is not committed, but the setting promises that it is.
 
 The counts are exact with `preferQueryMode=simple`, where the driver secures each statement, and with the default setting.
 
-**Fix.** The setting no longer applies to pgjdbc's extended protocol: each window is one transaction, as it is by default and in PostgreSQL. The setting exists for
+**Fix.** With pgjdbc's extended protocol, each window is one transaction, as it is by default and in PostgreSQL. The setting exists for
 batches of over 10,000 rows, which the windows already divide. Refusing it would also have stopped the batches that succeed.
 
-**Cost.** A window beyond a transaction's limits is refused with 54000, as with 12,000 rows under `reWriteBatchedInserts` or 255 rows of 15 KB, and one with several schema changes with 0A000. 0.3.0 accepted those with the setting off. A program that resumed after the entry that the exception's message names must use `getUpdateCounts`.
+**A regression of that fix**, found by its tester: a window beyond a transaction's limits was refused with 54000, as with 12,000 rows under `reWriteBatchedInserts` or 255 rows of 15 KB, and one with several schema changes with 0A000.
+0.3.0 accepted those with the setting off. Such a window now commits its earlier statements when the next one does not fit, and each schema change by itself.
+By the steps above, no count can be right after a later error in that window. That error therefore becomes 40003, and names the number of committed statements and the original error.
 
-**Test.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` compares the counts with the rows. It used to require three committed rows and three reported ones, which the steps above rule out.
+**Cost.** A program that resumed after the entry that the exception's message names must use `getUpdateCounts`. The statement that does not fit runs twice.
+
+**Tests.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` compares the counts with the rows. It used to require three committed rows and three reported ones, which the steps above rule out.
+`nonAtomicBatchIsDividedAtTheLimitsOfATransaction` and `errorOfADividedBatchNamesTheCommittedStatements` cover the regression.

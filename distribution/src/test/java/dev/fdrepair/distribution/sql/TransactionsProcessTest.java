@@ -201,6 +201,44 @@ class TransactionsProcessTest {
   }
 
   @Test
+  void nonAtomicBatchIsDividedAtTheLimitsOfATransaction() throws SQLException {
+    other.execute("SET fdrepair.atomic_batches = off");
+    try (var batch = other.connection().createStatement()) {
+      batch.addBatch("CREATE TABLE long_batch (id text PRIMARY KEY)");
+      batch.addBatch("INSERT INTO long_batch SELECT * FROM generate_series(1, 6000)");
+      batch.addBatch("INSERT INTO long_batch SELECT * FROM generate_series(6001, 12000)");
+      batch.addBatch("ALTER TABLE long_batch ADD note text");
+      for (int index = 0; index < 4; index++) {
+        batch.addBatch(
+            "UPDATE long_batch SET note = repeat('x', 20000) WHERE id::int %% 200 = %d"
+                .formatted(index));
+      }
+
+      assertThat(batch.executeBatch()).containsExactly(0, 6000, 6000, 0, 60, 60, 60, 60);
+    }
+    assertThat(other.selectRows("SELECT count(*), count(note) FROM long_batch"))
+        .containsExactly("12000,240");
+  }
+
+  @Test
+  void errorOfADividedBatchNamesTheCommittedStatements() throws SQLException {
+    other.execute("SET fdrepair.atomic_batches = off");
+    try (var batch = other.connection().createStatement()) {
+      batch.addBatch("INSERT INTO items SELECT 'long', * FROM generate_series(1, 6000)");
+      batch.addBatch("INSERT INTO items SELECT 'long', * FROM generate_series(6001, 12000)");
+      batch.addBatch("INSERT INTO items VALUES ('long', 1)");
+
+      BatchUpdateException failure = assertThrows(BatchUpdateException.class, batch::executeBatch);
+
+      assertThat(failure.getSQLState()).isEqualTo("40003");
+      assertThat(failure.getMessage()).contains("the first 1 statements", "23505");
+    }
+    assertThat(other.selectRows("SELECT count(*) FROM items WHERE owner = 'long'"))
+        .containsExactly("6000");
+    other.assertFailure("23505", "INSERT INTO items VALUES ('long', 1)");
+  }
+
+  @Test
   void conditionThatFailsOnAnOutdatedVersionIsAConflict() throws Exception {
     CLUSTER.createDirtyTable("outdated");
     sql.execute("SET fdrepair.pin_version = on");

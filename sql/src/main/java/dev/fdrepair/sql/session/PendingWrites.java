@@ -6,6 +6,7 @@ import com.google.common.collect.MultimapBuilder;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.SqlException;
 import java.util.ArrayList;
@@ -42,10 +43,15 @@ final class PendingWrites {
   }
 
   void addChange(OpenTable table, RowChange change) {
-    ChangeSet.checkChangeCount(size() + 1L);
-    ChangeSet.checkByteCount(
+    long byteCount =
         streamChangeSets().mapToLong(ChangeSet::getByteCount).sum()
-            + change.getByteCount(table.columns().getSchema()));
+            + change.getByteCount(table.columns().getSchema());
+    try {
+      ChangeSet.checkChangeCount(size() + 1L);
+      ChangeSet.checkByteCount(byteCount);
+    } catch (SqlException | FdRepairException limit) {
+      throw new TransactionLimitException(SqlException.from(limit));
+    }
     TableChanges changes =
         changesByTableId.computeIfAbsent(
             table.getId(),
@@ -119,6 +125,6 @@ final class PendingWrites {
   private static SqlException createOperationError() {
     return SqlException.ofUnsupported(
         "a transaction that combines COPY FROM, CREATE TABLE or DROP TABLE with another write or a later read",
-        "commit each by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off, or with pgjdbc preferQueryMode=simple");
+        "commit each by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off");
   }
 }

@@ -538,9 +538,30 @@ public final class Session implements AutoCloseable {
       memory.admitTransactionGrowth();
     }
     statementTime = Suppliers.memoize(() -> Instant.now().truncatedTo(ChronoUnit.MICROS));
-    Result result = retryIfTableIsStale(() -> attemptStatement(statement, arguments, check));
+    Result result =
+        retryIfTransactionIsFull(
+            () -> retryIfTableIsStale(() -> attemptStatement(statement, arguments, check)));
     statementTables.forEach(transaction::addUsedTable);
     return result;
+  }
+
+  /**
+   * Repeats a statement of a divisible batch in a new transaction if it exceeds the current one.
+   */
+  private Result retryIfTransactionIsFull(Supplier<Result> statement) {
+    int initialWriteCount = transaction.getWrites().size();
+    int initialSkippedCount = transaction.getSkippedChanges().size();
+    try {
+      return statement.get();
+    } catch (TransactionLimitException failure) {
+      if (initialWriteCount == 0 || !transaction.isBatchDivisible()) {
+        throw failure;
+      }
+      transaction.getWrites().truncate(initialWriteCount);
+      transaction.getSkippedChanges().truncate(initialSkippedCount);
+      transaction.commitEarlierStatements();
+      return statement.get();
+    }
   }
 
   /** A subquery can run before the later tables are bound, so only a description has them all. */

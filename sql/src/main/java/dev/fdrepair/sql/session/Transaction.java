@@ -59,6 +59,7 @@ public final class Transaction {
   private final ReadVersions versions = new ReadVersions();
   private final PendingWrites writes = new PendingWrites();
   private final SkippedChanges skippedChanges = new SkippedChanges(writes, versions);
+  private final BatchProgress batchProgress = new BatchProgress();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> endActions = new ArrayList<>();
 
@@ -80,6 +81,9 @@ public final class Transaction {
 
   /** Whether the running statement commits by itself, although its batch has others. */
   private boolean commitsAlone;
+
+  /** Whether the batch is one transaction only as far as it fits in one. */
+  private boolean isBatchDivisible;
 
   /** Whether the running statement is a write that was the whole transaction when it began. */
   private boolean isAtomicWriteStatement;
@@ -132,11 +136,18 @@ public final class Transaction {
    */
   public void beginStatement(boolean isLastOfBatch, boolean canReportPartialBatch) {
     isAtEndOfBatch = isLastOfBatch;
-    commitsAlone = canReportPartialBatch && !settings.isEnabled(Setting.ATOMIC_BATCHES);
+    boolean isAtomic = settings.isEnabled(Setting.ATOMIC_BATCHES);
+    commitsAlone = !isAtomic && canReportPartialBatch;
+    isBatchDivisible = !isAtomic && !canReportPartialBatch && state == State.IMPLICIT;
+    batchProgress.beginStatement();
     isAtomicWriteStatement = false;
     if (commitsAlone && state == State.IMPLICIT) {
       commit();
     }
+  }
+
+  public BatchProgress getBatchProgress() {
+    return batchProgress;
   }
 
   public void begin() {
@@ -191,7 +202,12 @@ public final class Transaction {
 
   /** Runs a COPY, CREATE TABLE or DROP TABLE when the transaction commits. */
   public void submitOperation(Runnable operation) {
-    if (isSingleStatement()) {
+    if (isBatchDivisible) {
+      commitEarlierStatements();
+      cancellation.beginWrite();
+      operation.run();
+      batchProgress.recordRunningStatement();
+    } else if (isSingleStatement()) {
       cancellation.beginWrite();
       operation.run();
     } else {
@@ -320,6 +336,21 @@ public final class Transaction {
 
   void markAsFailed() {
     state = State.FAILED;
+  }
+
+  boolean isBatchDivisible() {
+    return isBatchDivisible;
+  }
+
+  /** Ends a transaction of a divisible batch before the running statement. */
+  void commitEarlierStatements() {
+    boolean hasWrites = writes.size() > 0;
+    commitStatement();
+    usedTablesByName.clear();
+    if (hasWrites) {
+      committedSettings = sessionSettings;
+      batchProgress.recordEarlierStatements();
+    }
   }
 
   /** Commits the writes of a statement that is the whole transaction, and keeps its settings. */

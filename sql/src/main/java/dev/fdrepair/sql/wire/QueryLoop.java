@@ -91,6 +91,7 @@ final class QueryLoop {
 
   /** Returns false if the input ends before the batch does. */
   private boolean serveBatch() {
+    session.getTransaction().getBatchProgress().beginBatch();
     boolean hasFailed = false;
     while (true) {
       Message message = input.takeMessage();
@@ -177,7 +178,8 @@ final class QueryLoop {
         throw error;
       }
       session.failTransaction();
-      output.writeError("ERROR", error);
+      output.writeError(
+          "ERROR", session.getTransaction().getBatchProgress().describeFailure(error));
       output.flush();
       return false;
     } finally {
