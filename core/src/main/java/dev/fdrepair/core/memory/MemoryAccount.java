@@ -21,7 +21,9 @@ public final class MemoryAccount implements AutoCloseable {
   private final MemoryPool pool;
   private final @Nullable MemoryAccount parent;
 
-  private long reservedBytes;
+  /** Written under the lock. Other accounts read it without, while they hold their own. */
+  private volatile long reservedBytes;
+
   private long peakBytes;
   private boolean isClosed;
   private volatile @Nullable FdRepairException revocationReason;
@@ -67,6 +69,14 @@ public final class MemoryAccount implements AutoCloseable {
     while (!tryReserveBytes(byteCount)) {
       sleeper.accept(POLL_INTERVAL);
     }
+  }
+
+  /**
+   * Sets whether the other accounts of a job may reserve the bytes of this one and its children.
+   * Its owner must then close it soon after the pool has filled.
+   */
+  public void setReclaimable(boolean isReclaimable) {
+    budget.setReclaimable(this, isReclaimable);
   }
 
   /** Ends this consumer's priority, which otherwise lasts until it has released all bytes. */
@@ -126,7 +136,7 @@ public final class MemoryAccount implements AutoCloseable {
     close();
   }
 
-  public synchronized long getReservedBytes() {
+  public long getReservedBytes() {
     return reservedBytes;
   }
 
@@ -139,10 +149,16 @@ public final class MemoryAccount implements AutoCloseable {
   public synchronized void close() {
     releaseBytes(reservedBytes);
     isClosed = true;
+    if (pool == MemoryPool.JOBS) {
+      setReclaimable(false);
+    }
   }
 
   private boolean tryOverdrawPool(long byteCount) {
-    if (pool == MemoryPool.JOBS || byteCount > budget.getOverdraftBytes(pool)) {
+    if (pool == MemoryPool.JOBS) {
+      return tryReclaimBytes(byteCount);
+    }
+    if (byteCount > budget.getOverdraftBytes(pool)) {
       return false;
     }
     MemoryAccount consumer = getRoot();
@@ -156,6 +172,18 @@ public final class MemoryAccount implements AutoCloseable {
       forceReserveBytes(byteCount);
     }
     return mayOverdraw;
+  }
+
+  private boolean tryReclaimBytes(long byteCount) {
+    if (isReclaimable() || byteCount > budget.getAvailableBytesAfterReclaim(pool)) {
+      return false;
+    }
+    forceReserveBytes(byteCount);
+    return true;
+  }
+
+  private boolean isReclaimable() {
+    return budget.isReclaimable(this) || (parent != null && parent.isReclaimable());
   }
 
   private MemoryAccount getRoot() {
@@ -176,7 +204,7 @@ public final class MemoryAccount implements AutoCloseable {
     if (isClosed || byteCount == 0) {
       return true;
     }
-    reservedBytes += byteCount;
+    reservedBytes = getReservedBytes() + byteCount;
     peakBytes = Math.max(peakBytes, reservedBytes);
     if (parent == null && reservedBytes == 0) {
       releasePriority();

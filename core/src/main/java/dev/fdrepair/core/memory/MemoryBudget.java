@@ -5,6 +5,7 @@ import dev.fdrepair.core.FdRepairException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -28,6 +29,7 @@ public final class MemoryBudget {
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<MemoryPool, AtomicLong> bytesByPool = new EnumMap<>(MemoryPool.class);
   private final Map<MemoryPool, MemoryAccount> priorityAccounts = new ConcurrentHashMap<>();
+  private final Set<MemoryAccount> reclaimableAccounts = ConcurrentHashMap.newKeySet();
 
   public MemoryBudget(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -77,6 +79,27 @@ public final class MemoryBudget {
   /** Like {@link #getAvailableBytes}, for an account that may overdraw {@code pool}. */
   long getOverdraftBytes(MemoryPool pool) {
     return computeAvailableBytes(pool, getReservedBytes(pool), totalBytes.get(), OVERDRAFT_FACTOR);
+  }
+
+  /**
+   * Like {@link #getAvailableBytes}, if the reclaimable accounts, all in {@code pool}, were empty.
+   */
+  long getAvailableBytesAfterReclaim(MemoryPool pool) {
+    long byteCount = reclaimableAccounts.stream().mapToLong(MemoryAccount::getReservedBytes).sum();
+    return computeAvailableBytes(
+        pool, getReservedBytes(pool) - byteCount, totalBytes.get() - byteCount, 1);
+  }
+
+  void setReclaimable(MemoryAccount account, boolean isReclaimable) {
+    if (isReclaimable) {
+      reclaimableAccounts.add(account);
+    } else {
+      reclaimableAccounts.remove(account);
+    }
+  }
+
+  boolean isReclaimable(MemoryAccount account) {
+    return reclaimableAccounts.contains(account);
   }
 
   /** Returns whether {@code account} now is the one account of {@code pool} that has priority. */

@@ -49,6 +49,21 @@ class MemoryAccountTest {
   }
 
   @Test
+  void jobMayReserveWhatAReclaimableAccountHolds() {
+    MemoryAccount job = budget.openAccount(MemoryPool.JOBS);
+    MemoryAccount standby = job.openChild();
+    standby.setReclaimable(true);
+    standby.openChild().reserveBytes(100 * MEBIBYTE);
+
+    assertRefusal(standby.openChild(), 141 * MEBIBYTE, ErrorCode.ABORTED);
+    job.openChild().reserveBytes(240 * MEBIBYTE);
+    assertRefusal(job, 1, ErrorCode.ABORTED);
+
+    standby.close();
+    assertRefusal(job, 1, ErrorCode.ABORTED);
+  }
+
+  @Test
   void bytesAreReleasedOnceWhicheverAccountClosesFirst() {
     MemoryAccount parent = budget.openAccount(MemoryPool.JOBS);
     MemoryAccount child = parent.openChild();

@@ -95,6 +95,8 @@ final class LogicalExchange implements LogicalWorker {
     this.workerIndex = workerIndex;
     this.standbyPermit = standbyPermit;
     mailbox = new Mailbox(host.scheduler(), host.mailbox().getMemory().openChild());
+    // The hedger ends a standby once the primaries have begun to use its memory.
+    mailbox.getMemory().setReclaimable(true);
     replay = isOriginal ? null : new Replay(host, mailbox, workerIndex);
     requests = new LogicalRequests(host, mailbox, workerIndex, generation, this::awaitLoggedCalls);
     roundEndNanos = host.scheduler().getNanoTime();
@@ -110,6 +112,7 @@ final class LogicalExchange implements LogicalWorker {
 
   void promote(int newGeneration) {
     resetBusyTime();
+    mailbox.getMemory().setReclaimable(false);
     generation.complete(newGeneration);
   }
 
