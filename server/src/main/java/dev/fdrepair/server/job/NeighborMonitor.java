@@ -116,6 +116,12 @@ final class NeighborMonitor {
    */
   private void probeNeighbor(Neighbor neighbor) {
     UnreachableHost report = neighbor.report();
+    // Any response will do, so concurrent jobs share their calls.
+    if (transport.hasReceivedWithin(report.getNode(), PING.trafficClass(), PROBE_INTERVAL)) {
+      neighbor.unansweredProbeCount().set(1);
+      neighbor.hasHostProbeFailed().set(false);
+      return;
+    }
     int unansweredCount = neighbor.unansweredProbeCount().getAndIncrement();
     if (unansweredCount >= MAX_UNANSWERED_PROBES
         && (neighbor.hasHostProbeFailed().get() || !transport.isOverloaded())) {
@@ -125,7 +131,7 @@ final class NeighborMonitor {
     resetCountOnSuccess(
         neighbor,
         transport.call(report.getNode(), PING, Empty.getDefaultInstance(), PROBE_TIMEOUT));
-    if (unansweredCount > 0) {
+    if (unansweredCount > 1) {
       resetCountOnSuccess(
           neighbor,
           transport

@@ -18,8 +18,8 @@ class VerifyLeaderChangeTest {
 
   /** The node loses its shards before it has opened them, or afterwards. */
   @ParameterizedTest
-  @ValueSource(strings = {"job.getIncarnation", "job.poll"})
-  void verifyStartsItsWorkersOnce(String methodName) {
+  @ValueSource(ints = {0, 10})
+  void verifyStartsItsWorkersOnce(int delayMillis) {
     try (var fixture = new ClusterFixture(1, NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
       long violationCount = fixture.countViolations();
@@ -29,8 +29,8 @@ class VerifyLeaderChangeTest {
           .simulation
           .getNetwork()
           .setRequestListener(method -> {
-            if (method.equals(methodName) && !methods.contains(methodName)) {
-              fixture.simulation.schedule(Duration.ZERO, paused::pause);
+            if (method.equals("job.getIncarnation") && !methods.contains(method)) {
+              fixture.simulation.schedule(Duration.ofMillis(delayMillis), paused::pause);
               fixture.simulation.schedule(Duration.ofMillis(2_900), paused::resume);
             }
             methods.add(method);
