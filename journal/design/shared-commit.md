@@ -22,14 +22,30 @@ prepared and finished on the shards. Joining ends when it requests its commit, s
 load never waits.
 
 - A shard counts a member on top of the staged loads before it. Each shard does that at its own pace, so a group needs no further barrier.
-- The decision commits a prefix. An abort excludes all later members, because their counts and checks assumed it. An excluded client reads its input
-  again and takes the lock alone. A dry run, a load of over 524,288 rows per shard, and one whose row sizes depend on stored cells never join.
+- The decision commits a prefix. An abort excludes all later members, because their counts and checks assumed it. An excluded client uploads its input
+  again and joins the next group; after the third exclusion it takes the lock alone. A dry run, a load of over 524,288 rows per shard, and one whose row sizes depend on stored cells never join.
 - Histories and the record of changes identify a load by its position and its logical time. The finish command therefore takes one position per
   member, through the offset that a restore already uses, and the controller's clock skips one millisecond per member.
 - The shards know only the first load's token. A member's is a SipHash of it, which the controller returns masked with the member's own.
-- A member has no lease. The first load waits 15 s for each, and excludes the rest after 25 s.
+- The first load waits for a member while that renews its lease, for up to 60 s. At first a group had 25 s in all, after which its members [committed one by one](../bugs/concurrent-loads-commit-one-by-one.md).
 
 `SharedCommitTest` compares rows, counts and numbers with a serial model, under refusals and power losses. It passed 60 seeds.
+
+## Waiting for the other loads
+
+A group was as large as the queue behind the lock. On 400 busy nodes a commit takes about 6 s, and the uploads end seconds apart, so the first groups of a small merge had 2 and 3 loads.
+
+| Option | Why not, or result |
+|---|---|
+| The loads of one client process wait for each other | It helps the benchmark, but users run one process per feed |
+| A load waits for the others before it takes the lock | All 30 would then be counted and checked after the last upload, one after another on each shard |
+| Loads announce themselves to the controller | More traffic and soft state for what the shards' leaders already know |
+| **The first load stages, and delays its commit** | Chosen, and the only one built. The members stage as they arrive |
+
+A staged shard reports how many other loads have opened it and not staged. With at least two, the first load polls that number until it is 0. It gives up if the number has not fallen
+for as long as its own upload took, at most 60 s. So much larger loads, or loads that cannot join, at most double its time. A series of arrivals can delay it for longer, and it holds the table's lock meanwhile.
+
+On four nodes with 3 million rows and six shared cores, 30 feeds took 3 commits before and 1 after. The merges of the second nights took 4.3 and 3.7 s before, and 4.1 and 3.2 s after, on a machine whose load varied more than that.
 
 ## Fewer requests
 

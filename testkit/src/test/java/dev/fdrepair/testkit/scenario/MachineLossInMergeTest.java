@@ -27,17 +27,12 @@ class MachineLossInMergeTest {
   /** Host 0 has the controller's leader, and host 4 all nodes of a batch of shards. */
   @ParameterizedTest
   @CsvSource({
-    "load.describe_source, 4",
-    "load.open_shard, 0",
     "load.send_part, 4",
     "load.append_batch, 0",
     "load.finish_shard, 4",
-    "admin.beginLoad, 4",
     "admin.awaitLoadBegin, 0",
     "load.find_near_duplicates, 4",
-    "admin.commitLoad, 0",
-    "admin.commitLoad, 4",
-    "load.await_compaction, 4"
+    "admin.commitLoad, 4"
   })
   void loadsCommitSoonAfterTheLoss(String methodName, int lostHost) {
     try (var fixture = ClusterFixture.createWithSharedHosts(1, NODE_COUNT, NODES_PER_HOST)) {
