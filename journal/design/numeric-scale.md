@@ -27,3 +27,17 @@ The first version drew `random()` once for the text and once more for `ORDER BY`
 ## Checks
 
 Of 3,947 random queries that nest these forms, 3,942 printed PostgreSQL's bytes. In the other five, `DISTINCT`, `UNION` or `GROUP BY` kept another of two equal numbers, which PostgreSQL does not specify.
+
+## Cost
+
+The median of five alternating runs in ms, on one node with 500,000 rows. The machine's load average was about 100. `a` is a text column.
+
+| Query | Before | With Java's formatting of each row | After |
+|---|--:|--:|--:|
+| `sum(a::numeric)` per group, whose plan is unchanged | 187 | 179 | |
+| `sum(CASE ... THEN a::numeric ELSE 0.0 END)` per group | 165 | 210 | |
+| `coalesce(a::numeric(10, 2), 0)` of all rows | 939 | 1,114 | 821 |
+| Its first ten rows in order | 184 | 762 | 510 |
+| As the key of `GROUP BY` | 106 | 697 | 205 |
+
+The first version called Java for each row, and grouped the texts. The engine now trims the zeros itself, and a group is formatted once. The first rows in order still format every row.

@@ -20,6 +20,15 @@ final class NumericText {
   private static final Operator COUNT_FRACTION_DIGITS =
       Operator.of("CAST(length(regexp_extract($0, '\\.(\\d+)\\s*$', 1)) AS INTEGER)");
 
+  /** The engine prints all fraction digits of its type. */
+  private static final Operator TRIM_ZEROS =
+      Operator.of(
+          """
+          list_transform([struct_pack(t := CAST($0 AS VARCHAR), s := $1)], lambda v: rtrim(v.t[1:greatest(\
+          strlen(rtrim(v.t, '0')), strlen(v.t) - %d + v.s)], '.'))[1]\
+          """
+              .formatted(EngineSql.NUMERIC_SCALE));
+
   private NumericText() {}
 
   /** Returns the text, or the text array, of the numeric or numeric array {@code term}. */
@@ -178,14 +187,9 @@ final class NumericText {
         operator.kind());
   }
 
-  private static Term formatNumber(Term value, Term scale) {
-    return Casts.callJava(
-        "format_value",
-        Operator.Kind.SCALAR,
-        SqlType.TEXT,
-        value,
-        new Term.Constant(SqlType.NUMERIC.name(), SqlType.TEXT),
-        Operator.of("least($0, " + EngineSql.NUMERIC_SCALE + ")").apply(SqlType.INTEGER, scale));
+  /** Returns the text of {@code value}, with at least {@code scale} fraction digits. */
+  static Term formatNumber(Term value, Term scale) {
+    return TRIM_ZEROS.apply(SqlType.TEXT, value, scale);
   }
 
   private static ScaleRule.Kind getRuleKind(Term.Call call) {

@@ -6,10 +6,10 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Makes a query output its numerics of a variable scale as text, so that they keep their digits.
@@ -85,37 +85,54 @@ final class TextOutputs {
       return block;
     }
     List<Term> keys = requireNonNull(block.grouping()).keys();
-    Set<Term> rowTerms = new HashSet<>();
+    Map<Term, Term> replacements = new HashMap<>();
     for (Term key : keys) {
       if (key instanceof Term.Call call && key.isNumeric()) {
-        ScaleRule rule = call.operator().scaleRule();
-        Optional<Term> text =
-            rule.isSelection() || rule.kind() == ScaleRule.Kind.EXACT_TEXT
-                ? NumericText.findText(key)
-                : Optional.empty();
-        text.ifPresent(rowTerms::add);
-        NumericText.findScale(key).ifPresent(rowTerms::add);
+        addReplacements(call, replacements);
       }
     }
-    rowTerms.removeIf(term -> !term.contains(Term.Column.class::isInstance) && !term.isVolatile());
-    return rowTerms.isEmpty()
+    replacements
+        .keySet()
+        .removeIf(term -> !term.contains(Term.Column.class::isInstance) && !term.isVolatile());
+    return replacements.isEmpty()
         ? block
-        : block.mapResultTerms(term -> aggregateTerms(term, keys, rowTerms));
+        : block.mapResultTerms(term -> replaceTerms(term, keys, replacements));
   }
 
-  private static Term aggregateTerms(Term term, List<Term> keys, Set<Term> rowTerms) {
+  /** Maps the scale and the text of {@code key} in one row to those of its group. */
+  private static void addReplacements(Term.Call key, Map<Term, Term> replacements) {
+    Optional<Term> rowScale = key.type().isArray() ? Optional.empty() : NumericText.findScale(key);
+    rowScale.ifPresent(scale -> replacements.put(scale, selectMinimum(scale)));
+    ScaleRule rule = key.operator().scaleRule();
+    if (rule.isSelection() || rule.kind() == ScaleRule.Kind.EXACT_TEXT) {
+      // Formatting each group is cheaper than formatting each row.
+      Optional<Term> groupText =
+          rowScale
+              .filter(scale -> rule.isSelection() && !(scale instanceof Term.Constant))
+              .map(scale -> NumericText.formatNumber(key, selectMinimum(scale)));
+      NumericText.findText(key)
+          .ifPresent(text -> replacements.put(text, groupText.orElse(selectMinimum(text))));
+    }
+  }
+
+  private static Term selectMinimum(Term term) {
+    return Operator.ofAggregate(EngineSql.formatCast("min($0)", term.type()), "min($0)")
+        .apply(term.type(), term);
+  }
+
+  private static Term replaceTerms(Term term, List<Term> keys, Map<Term, Term> replacements) {
     if (term.isAggregate() || keys.contains(term)) {
       return term;
     }
-    if (rowTerms.contains(term)) {
+    Term replacement = replacements.get(term);
+    if (replacement != null) {
       if (term.isVolatile()) {
         throw SqlException.ofUnsupported("the text of a numeric GROUP BY key that calls random()");
       }
-      return Operator.ofAggregate(EngineSql.formatCast("min($0)", term.type()), "min($0)")
-          .apply(term.type(), term);
+      return replacement;
     }
     return term instanceof Term.Call call
-        ? call.mapOperands(operand -> aggregateTerms(operand, keys, rowTerms))
+        ? call.mapOperands(operand -> replaceTerms(operand, keys, replacements))
         : term;
   }
 }
