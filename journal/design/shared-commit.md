@@ -45,7 +45,8 @@ A group was as large as the queue behind the lock. On 400 busy nodes a commit ta
 A staged shard reports how many other loads have opened it and not staged. With at least two, the first load polls that number until it is 0. It gives up if the number has not fallen
 for as long as its own upload took, at most 60 s. So much larger loads, or loads that cannot join, at most double its time. A series of arrivals can delay it for longer, and it holds the table's lock meanwhile.
 
-On four nodes with 3 million rows and six shared cores, 30 feeds took 3 commits before and 1 after. The merges of the second nights took 4.3 and 3.7 s before, and 4.1 and 3.2 s after, on a machine whose load varied more than that.
+On four nodes with 3 million rows and six shared cores, 30 feeds took 3 or 4 commits before and 1 after. In alternating runs, the first night's merge took 13.0, 4.7 and 4.3 s before, and 6.4, 4.8 and 5.5 s after.
+The second took 4.3, 3.7 and 3.6 s before, and 4.1, 3.2 and 4.4 s after. The machine's load average was 55 to 211, so these show no difference.
 
 ## Fewer requests
 
