@@ -15,6 +15,7 @@ has the bytes of a changed key, so the load is refused if it inserts a row with 
 Pairing the two events by adjacent lines or by equal cells was rejected: they can be in different files, and a trigger can change other cells.
 
 **Still open.** The shards do not know whether an inserted row lacks a cell because of a placeholder or because its file lacks the column, so a feed without an operation column whose files differ gets only the notice.
+So does one whose placeholder is empty, which every insert with a NULL has too (`changedKeyFailsWithAnEmptyPlaceholder` is an expected failure).
 
 **Cost.** Only rows with a placeholder are checked. A change feed that marks the missing cells of inserts with its placeholder must leave them empty.
 

@@ -10,6 +10,10 @@
 Without a unique column, an integer and the same integer with an affix are paired, and up to three other columns are compared. A fixed share of equal pairs would refuse a new region `EU-1001` whenever a column has few values,
 so the pairs must differ at most a quarter as often as two arbitrary sampled rows, which must predict at least 8 differences.
 
-**Cost.** A load of keys with 10 or 13 digits into a table with integers of other lengths is now scanned. A respelled feed that also changes most rows, or whose other columns are constant, still looks like new rows.
+A feed that also changed most rows still passed. One agreeing column now suffices, and so do the numbers alone: a second scan looks for each number's neighbor, which shows how often a pair arises by chance.
 
-**Test.** `NearDuplicateTest.refusesKeysThatFoldAlike` and `refusesKeysWithAnAffixOnlyIfTheirRepeatingCellsAreEqual`.
+**Still open.** With consecutive numbers and no agreeing column, the input is that of a new region, byte for byte. Refusing both would stop every table with integer keys that gets a second source with a prefix.
+
+**Cost.** A load of keys with 10 or 13 digits into a table with integers of other lengths is now scanned. One whose numbers pair with stored ones has up to two more scans of the keys.
+
+**Test.** `NearDuplicateTest.refusesKeysThatFoldAlike` and `refusesKeysWithAnAffix*`.

@@ -8,7 +8,10 @@
 
 **Fix.** All locations are listed before the first download, and each GET has `If-Match`. That alone misses a listing from the middle of a replacement whose old objects
 are read just in time, so the client lists again after the last download. That second listing also covers nodes of 0.3.0, which ignore the ETags. As in a directory, a new object is no change.
-A writer that pauses between two objects for the whole download cannot be seen.
+The exception is a new `_SUCCESS`, which shows that the listing had only a part of a job's output (`outputOfAJobThatEndsDuringTheDownloadIsRefused`).
+
+**Still open.** A writer that pauses between two objects for the whole download cannot be seen: the prefix then has that mixed state throughout. Refusing a part that is newer than `_SUCCESS` would also refuse
+any copy of a complete output whose marker was copied first.
 
 **Cost.** One more listing of each prefix, or one more HEAD of a single object.
 

@@ -2,6 +2,7 @@ package dev.fdrepair.formats;
 
 import static dev.fdrepair.formats.FileRows.createRow;
 import static dev.fdrepair.formats.FileRows.readRows;
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -417,6 +418,15 @@ class InputFilesTest {
         .singleElement()
         .asString()
         .contains("items.csv:2:", "--quote none");
+  }
+
+  /** The bytes have the form of {@code Al,"12 Main St⏎Troy, NY"}, which is one row. */
+  @Test
+  void strayQuotesAroundAPaddedRowThatLooksLikeAnAddressJoinNoRows() throws IOException {
+    Path file = writeFile("items.csv", "name,item\nInes,\"2 Shelves\nConrad, Lamp\"\n");
+
+    expectFailure(
+        "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> readRows(file)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.remote;
 
+import com.google.common.collect.Sets;
 import dev.fdrepair.cli.remote.proto.ObjectList;
 import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.core.ErrorCode;
@@ -29,6 +30,8 @@ import java.util.stream.Collectors;
  */
 record InputObjects(
     BackupLocation bucket, String key, List<ObjectVersion> versions, List<String> otherKeys) {
+  /** Spark and Hadoop write this object after the last part of an output. */
+  private static final String SUCCESS_MARKER = "_SUCCESS";
 
   /** Lists all locations before any object is read. */
   static List<InputObjects> listLocations(List<S3Location> locations) {
@@ -99,6 +102,13 @@ record InputObjects(
       for (ObjectVersion version : versions) {
         if (!current.contains(version)) {
           throw S3Reader.createChangeError(reader.describeKey(version.key()));
+        }
+      }
+      for (ObjectVersion added : Sets.difference(current, Set.copyOf(versions))) {
+        if (added.key().equals(key + "/" + SUCCESS_MARKER)) {
+          throw FileErrors.createError(
+              reader.describeKey(added.key()),
+              "this marker appeared during the download, so the listing preceded the end of its job; repeat the load");
         }
       }
     } catch (IOException failure) {

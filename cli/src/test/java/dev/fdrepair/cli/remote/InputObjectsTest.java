@@ -76,6 +76,18 @@ class InputObjectsTest {
   }
 
   @Test
+  void outputOfAJobThatEndsDuringTheDownloadIsRefused() {
+    contentsByKey.put("feed/part-0.csv", "monday");
+    InputObjects input = listLocation("feed");
+
+    contentsByKey.putAll(Map.of("feed/part-1.csv", "monday", "feed/_SUCCESS", ""));
+
+    assertThatThrownBy(input::checkUnmodified)
+        .hasMessageContainingAll("feed/_SUCCESS", "repeat the load");
+    listLocation("feed").checkUnmodified();
+  }
+
+  @Test
   void droppedDownloadIsRepeatedAndThenNamed() throws IOException {
     contentsByKey.put("feed/a.csv", "monday");
     InputObjects input = listLocation("feed");

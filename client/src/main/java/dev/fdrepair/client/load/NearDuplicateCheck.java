@@ -51,15 +51,6 @@ final class NearDuplicateCheck {
    */
   private static final double MIN_UNIQUE_SHARE = 0.95;
 
-  /** Chance explains why fewer expected differences of repeating cells are missing. */
-  private static final int MIN_EXPECTED_DIFFERENCE_COUNT = 8;
-
-  /**
-   * A feed that repeats rows can also update some. This bounds their differences, relative to
-   * chance.
-   */
-  private static final double MAX_DIFFERENCE_RATIO = 0.25;
-
   private static final int MAX_COMPARED_COLUMN_COUNT = 3;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
 
@@ -121,7 +112,8 @@ final class NearDuplicateCheck {
   }
 
   private NearDuplicateRequest.Builder createRequest() {
-    NearDuplicateRequest.Builder request = NearDuplicateRequest.newBuilder().setId(plan.getId());
+    NearDuplicateRequest.Builder request =
+        NearDuplicateRequest.newBuilder().setId(plan.getId()).setComparesAffixes(true);
     sample.forEach(row -> request.addAllKeyCells(row.getKeyList()));
     List<NearDuplicateRequest.ComparedColumn> columns =
         IntStream.range(0, sample.getFirst().getCellHashesCount())
@@ -213,7 +205,9 @@ final class NearDuplicateCheck {
     matches.stream()
         .filter(match -> !match.hasColumn() && !match.getIsAffix())
         .forEach(selected::add);
-    selected.addAll(selectAffixMatches(matches, request));
+    selected.addAll(
+        new AffixEvidence(sample, matches.stream().filter(Match::getIsAffix).toList())
+            .selectNearDuplicates(request.getRepeatingColumnsList(), this::countAffixPairs));
     selected.sort(
         Comparator.comparing((Match match) -> !match.getIsPadding())
             .thenComparingLong(match -> getRow(match).getSourceTag())
@@ -221,32 +215,11 @@ final class NearDuplicateCheck {
     return selected;
   }
 
-  /**
-   * Repeating cells are often equal by chance, as between the rows 7 and EU-7 of two regions. They
-   * are evidence only if such pairs differ far less often than two arbitrary sampled rows do.
-   */
-  private List<Match> selectAffixMatches(
-      List<Match> matches, NearDuplicateRequest.Builder request) {
-    List<Match> pairs = matches.stream().filter(Match::getIsAffix).toList();
-    List<Match> equalPairs = pairs.stream().filter(pair -> pair.getStoredKeyCount() > 0).toList();
-    Multiset<List<Long>> rows = HashMultiset.create();
-    for (int index = 0; index < sample.size(); index++) {
-      int row = index;
-      rows.add(
-          List.copyOf(
-              Lists.transform(
-                  request.getRepeatingColumnsList(), column -> column.getCellHashes(row))));
-    }
-    double equalShare =
-        rows.entrySet().stream()
-            .mapToDouble(entry -> Math.pow((double) entry.getCount() / rows.size(), 2))
-            .sum();
-    double expectedDifferenceCount = (1 - equalShare) * countRows(pairs);
-    return expectedDifferenceCount >= MIN_EXPECTED_DIFFERENCE_COUNT
-            && countRows(pairs) - countRows(equalPairs)
-                <= MAX_DIFFERENCE_RATIO * expectedDifferenceCount
-        ? equalPairs
-        : List.of();
+  private long countAffixPairs(List<List<String>> keys) {
+    NearDuplicateRequest.Builder request =
+        NearDuplicateRequest.newBuilder().setId(plan.getId()).setComparesAffixes(true);
+    keys.forEach(request::addAllKeyCells);
+    return countRows(findMatches(request).stream().filter(Match::getIsAffix).toList());
   }
 
   private List<String> listChangedKeyCells(Match match) {
@@ -261,7 +234,7 @@ final class NearDuplicateCheck {
     return countRows(matches) >= MIN_REFUSED_SHARE * sampledRowCount;
   }
 
-  private static long countRows(Collection<Match> matches) {
+  static long countRows(Collection<Match> matches) {
     return matches.stream().mapToInt(Match::getSample).distinct().count();
   }
 

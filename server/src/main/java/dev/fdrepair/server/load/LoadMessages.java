@@ -101,7 +101,8 @@ final class LoadMessages {
             Lists.partition(
                 request.getKeyCellsList(), base.store().getFiles().getSchema().keyColumns().size()),
             indexHashes(request.getColumnsList()),
-            indexHashes(request.getRepeatingColumnsList()));
+            indexHashes(request.getRepeatingColumnsList()),
+            request.getComparesAffixes());
     NearDuplicateResponse.Builder response = NearDuplicateResponse.newBuilder().setDone(true);
     long operationId = request.getId().getOperationId();
     for (NearDuplicateScan.Match match :
@@ -115,6 +116,7 @@ final class LoadMessages {
               .setStoredRowCount(match.storedRowCount())
               .addAllStoredKey(encodeKey(match.storedKey()))
               .setIsPadding(match.isPadding())
+              .addAllEqualColumns(match.equalColumns())
               .setIsAffix(match.column() == NearDuplicateScan.AFFIX_COLUMN);
       if (match.column() >= 0) {
         message.setColumn(match.column());

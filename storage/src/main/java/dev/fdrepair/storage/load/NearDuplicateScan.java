@@ -43,8 +43,8 @@ public final class NearDuplicateScan {
   public static final int KEY_COLUMN = -1;
 
   /**
-   * The column of a {@link Match} of keys such as 7 and POL-7. It is a near duplicate only if the
-   * rows have the same cells in the repeating columns.
+   * The column of a {@link Match} of keys such as 7 and POL-7. Only all such matches together can
+   * show near duplicates.
    */
   public static final int AFFIX_COLUMN = -2;
 
@@ -66,6 +66,7 @@ public final class NearDuplicateScan {
   private final Map<Integer, List<Long>> hashesByRepeatingColumn;
   private final Table<Integer, Integer, Match> matchesBySampleAndColumn = TreeBasedTable.create();
   private final BitSet samplesWithKeyMatch = new BitSet();
+  private final boolean comparesAffixes;
   private boolean isScreening;
 
   /**
@@ -73,9 +74,19 @@ public final class NearDuplicateScan {
    *
    * @param storedKey the key of the first of them if that row is a near duplicate, or else empty
    * @param isPadding whether the keys differ only in surrounding spaces and leading zeros
+   * @param equalColumns for {@link #AFFIX_COLUMN}, the repeating columns in which the rows agree
    */
   public record Match(
-      int sample, int column, long storedRowCount, List<Value> storedKey, boolean isPadding) {}
+      int sample,
+      int column,
+      long storedRowCount,
+      List<Value> storedKey,
+      boolean isPadding,
+      List<Integer> equalColumns) {
+    Match(int sample, int column, long storedRowCount, List<Value> storedKey, boolean isPadding) {
+      this(sample, column, storedRowCount, storedKey, isPadding, List.of());
+    }
+  }
 
   /**
    * Prepares the search for the sampled rows with {@code keys}, of which there is at least one.
@@ -86,14 +97,14 @@ public final class NearDuplicateScan {
   public NearDuplicateScan(
       List<List<String>> keys,
       Map<Integer, List<Long>> hashesByColumn,
-      Map<Integer, List<Long>> hashesByRepeatingColumn) {
+      Map<Integer, List<Long>> hashesByRepeatingColumn,
+      boolean comparesAffixes) {
+    this.comparesAffixes = comparesAffixes;
     this.hashesByRepeatingColumn = hashesByRepeatingColumn;
     keyColumns =
         IntStream.range(0, keys.getFirst().size())
             .mapToObj(index ->
-                new SampledKeyColumn(
-                    Lists.transform(keys, key -> key.get(index)),
-                    !hashesByRepeatingColumn.isEmpty()))
+                new SampledKeyColumn(Lists.transform(keys, key -> key.get(index)), comparesAffixes))
             .toList();
     hashesByColumn.forEach((column, hashes) -> {
       var samplesByHash = new Long2IntOpenHashMap(hashes.size(), Hash.VERY_FAST_LOAD_FACTOR);
@@ -281,28 +292,33 @@ public final class NearDuplicateScan {
         samplesWithKeyMatch.set(sample);
         matchesBySampleAndColumn.put(
             sample, KEY_COLUMN, new Match(sample, KEY_COLUMN, 1, key.values(), isPadding));
-      } else if (!hashesByRepeatingColumn.isEmpty()
+      } else if (comparesAffixes
           && allCellsMatch(
               sample,
               cells,
               (inserted, stored) -> inserted.canEqual(stored) || inserted.differsInAffix(stored))
           && loadedRows.findRow(key) == null) {
-        List<Value> storedKey = hasRepeatingCells(sample, segment, row) ? key.values() : List.of();
-        if (!storedKey.isEmpty() || !matchesBySampleAndColumn.contains(sample, AFFIX_COLUMN)) {
+        List<Integer> equalColumns = listEqualColumns(sample, segment, row);
+        Match earlier = matchesBySampleAndColumn.get(sample, AFFIX_COLUMN);
+        if (earlier == null || equalColumns.size() > earlier.equalColumns().size()) {
           matchesBySampleAndColumn.put(
-              sample, AFFIX_COLUMN, new Match(sample, AFFIX_COLUMN, 1, storedKey, false));
+              sample,
+              AFFIX_COLUMN,
+              new Match(sample, AFFIX_COLUMN, 1, key.values(), false, equalColumns));
         }
       }
     }
   }
 
-  private boolean hasRepeatingCells(int sample, TableSegment segment, int row) {
+  private List<Integer> listEqualColumns(int sample, TableSegment segment, int row) {
     return hashesByRepeatingColumn.entrySet().stream()
-        .allMatch(column -> {
+        .filter(column -> {
           Value cell = segment.getValue(row, column.getKey());
           long hash = cell == null ? NO_HASH : hashCell(cell.getBytes(), 0, cell.getLength());
           return hash == column.getValue().get(sample);
-        });
+        })
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void compareCells(TableSegment segment, int column, int[] rows, SegmentList loadedRows) {

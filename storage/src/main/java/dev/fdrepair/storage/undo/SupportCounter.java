@@ -11,6 +11,7 @@ import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,11 +157,12 @@ public final class SupportCounter {
       IntFunction<@Nullable Value> loadedCells) {
     for (Dependency dependency : dependencies) {
       Value value = loadedCells.apply(dependency.dependent());
-      versions.stream()
-          .flatMapToLong(cells ->
-              LongStream.of(dependency.hashGroupValue(cells, value), dependency.hashGroup(cells)))
-          .distinct()
-          .forEach(groupValue -> counts.add(groupValue, 1));
+      var hashes = new LongArraySet();
+      for (IntFunction<@Nullable Value> cells : versions) {
+        hashes.add(dependency.hashGroupValue(cells, value));
+        hashes.add(dependency.hashGroup(cells));
+      }
+      hashes.forEach((long hash) -> counts.add(hash, 1));
     }
   }
 

@@ -169,6 +169,26 @@ class LoadEventsTest {
     assertRows("a,10000,n4321,DE1");
   }
 
+  /** The rows of the later files arrive first, and the last file's complements only the first. */
+  @Test
+  void firstRowsOfThousandsApplyInAnyOrderOfArrival() {
+    policy = DuplicatePolicy.FIRST;
+    ifNewerColumn = OptionalInt.empty();
+    fixture.commitLoad(
+        stageLines(
+            Stream.of(
+                    Stream.of("2 u a,?,?,DE2", "1 u a,?,Bob,DE1"),
+                    Stream.generate(() -> "1 u a,?,Cora,DE3").limit(10_000),
+                    Stream.of("0 u a,?,Ann,?"))
+                .flatMap(lines -> lines)));
+    long loadId = fixture.position - 1;
+    assertRows("a,null,Ann,DE2");
+
+    var _ = undoLoad(loadId, OptionalInt.of(0), Set.of());
+
+    assertRows("a,null,Bob,DE1");
+  }
+
   @Test
   void splitAndLookupSeeTheEarlierEvents() {
     loadLines("0 u other,1,?,?");

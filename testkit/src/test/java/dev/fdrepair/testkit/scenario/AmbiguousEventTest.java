@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -109,6 +110,17 @@ class AmbiguousEventTest {
                 .counts()
                 .getDeleted())
         .isOne();
+  }
+
+  /** An empty cell of an insert may as well be no value. */
+  @Test
+  void changedKeyFailsWithAnEmptyPlaceholder() {
+    LoadRequest request = REQUEST.withDeleteCondition("op", "d").withUnchangedValue("");
+    List<List<String>> events = List.of(List.of("A", "", "d"), List.of("B", "", "c"));
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> loadEvents(request, events)));
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -238,6 +239,45 @@ class NearDuplicateTest {
     assertThatThrownBy(() -> loadRows(request, generator.apply(feedFormat, 1)))
         .hasMessageContaining("299 of 299");
     assertThat(loadRows(request, generator.apply(feedFormat, 7)).notices()).isEmpty();
+  }
+
+  @Test
+  void refusesKeysWithAnAffixIfOneOfTheRepeatingColumnsIsEqual() {
+    BiFunction<String, Integer, List<List<String>>> generator =
+        (prefix, period) ->
+            IntStream.range(1, 300)
+                .mapToObj(number ->
+                    List.of(prefix + number, "status " + number / period % 5, "tier " + number % 3))
+                .toList();
+    List<String> columns = List.of("id", "status", "tier");
+    fixture.loadRows(columns, generator.apply("", 1));
+
+    assertThatThrownBy(() -> fixture.loadRows(columns, generator.apply("POL-", 7)))
+        .hasMessageContaining("299 of 299");
+  }
+
+  @Test
+  void refusesKeysWithAnAffixWhateverTheirCellsIfTheirNumbersAreSparse() {
+    LoadRequest request = createTable(createNumberedRows("", number -> number * number));
+
+    assertThatThrownBy(
+            () -> loadRows(request, createNumberedRows("POL-", number -> number * number)))
+        .hasMessageContaining("299 of 299");
+  }
+
+  /** A second region with the same counter has the same keys as a feed that changes every row. */
+  @Test
+  void consecutiveNumbersWithAnAffixAndOtherCellsAreNewRows() {
+    LoadRequest request = createTable(createNumberedRows("", number -> 10 * number));
+
+    assertThat(loadRows(request, createNumberedRows("EU-", number -> 10 * number)).notices())
+        .isEmpty();
+  }
+
+  private static List<List<String>> createNumberedRows(String prefix, IntUnaryOperator numbers) {
+    return IntStream.range(1, 300)
+        .mapToObj(index -> List.of(prefix + numbers.applyAsInt(index), "note " + prefix + index))
+        .toList();
   }
 
   @Test
