@@ -39,10 +39,15 @@ Stopping it is the safe reaction. Instead, the entries whose content a lagging s
 
 ## Simulation
 
-Seeds 200,001 to 202,100 of `SimulatorMain --recover` pass. Each has one recovery, and together they have 6,632 backups, 3,215 restores, 1,044 of either that the loss interrupts, 1,364 added
-columns, 1,341 indexes, 1,322 purges, 919 splits and 1,448 drops. Earlier seeds found three bugs: the one above, a bound that was off by the new term's first entry, and
-[a write that a lagging replica refused](../bugs/handle-outlives-its-columns.md). If shards may remove committed columns again, seed 1 fails, as the only one of the first 40.
-The scenario has no concurrent writers, and no split that the survivor misses.
+Seeds 330,001 to 332,000 of `SimulatorMain --recover` pass at `03e23a40`. Each has one recovery, and together they have 6,205 backups, 3,127 restores, 1,003 of either that the loss interrupts, 1,272 added
+columns, 1,290 indexes, 1,253 purges, 1,253 drops, 714 splits and 529 more during which the survivor stops. A row that has not changed since then must survive on every shard.
+
+Earlier seeds found the bug above, a bound that was off by the new term's first entry, [a write that a lagging replica refused](../bugs/handle-outlives-its-columns.md),
+[two failures beside new shards](../bugs/recovery-fails-beside-new-shards.md), [a shard that refused clients for ever](../bugs/global-index-misses-recovered-rows.md) and
+[a repeated backup](../bugs/repeated-backup-fills-two-slots.md).
+
+If shards may remove committed columns again, 2 of seeds 1 to 40 fail. With three random nodes in every seed, none of 60 had failed, so half of the seeds now take the controller's members.
+The scenario has no concurrent writers, which `PermanentLossTest` has, and no transactions.
 
 ## What stays open
 

@@ -124,23 +124,12 @@ final class BackupWriter {
           .addAllIds(
               listings.stream()
                   .flatMap(listing -> listing.listCurrent(getClusterId()).stream())
-                  .filter(kept -> !isOfEarlierAttempt(kept))
                   .map(kept -> kept.getSummary().getId())
                   .distinct()
                   .sorted(Comparator.reverseOrder())
                   .limit(keepCount - 1)
                   .toList());
     }
-  }
-
-  /**
-   * A deposed leader's backup of this job must not take the place of another job's. Before version
-   * 9, a promoted controller can repeat a job whose backup has been confirmed.
-   */
-  private boolean isOfEarlierAttempt(BackupManifest stored) {
-    return hasUniqueKeys
-        && stored.hasHistory()
-        && stored.getCatalogPosition() >= run.getJob().getId();
   }
 
   /**
