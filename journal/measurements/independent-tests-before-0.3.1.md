@@ -31,5 +31,5 @@ Object Lock outside a mock; and every fix of these testers' finds.
 | Parquet | A pandas `Period` loads as its ordinal, and a polars `Int128` as hexadecimal, without a notice |
 | Purges | Values may remain in superseded rewrites, and in the votes of a promoted shard that missed the purge of another shard's row. A repeated purge that fails for good is forgotten |
 | Loads | Keys with over 4,096 events under `first`; `finalize` during a load or an undo; undos under chained rules; S3 objects that are added during a download |
-| Recovery | The JSON of `recover` does not name adopted tables, which lack their rules. A node that was down for over 256 timelines may exit as a second cluster. A backup omits a table that is replaced during each of its cuts |
+| Recovery | One truncated download fails `backups --verify`, with exit code 3. `backups` hides the intact backups of a mirror that never deletes, if a later manifest does not keep them |
 | Tests | `FeedModelTest` has one load per group of a rule. `bench engine pass` fails with "setting default changed the result", also in 0.3.0 |
