@@ -16,4 +16,4 @@ The tester's table is repaired correctly if the directive omits `phone`. The tes
 
 **Cost.** A feed that gives a customer the phone of a household, but not its address, is reverted, and reaches the review.
 
-**Test.** `WrongRepairTest.rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet`, and in `SelectedValueTest`, `onlyRowOfACustomerGivesNoAddressWithAWrongPhone` and `unchangedCityRefutesAZipOnlyIfOtherMovesHaveTheirCities`.
+**Test.** `WrongRepairTest.rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet`, and in `SelectedValueTest`, `onlyRowOfACustomerGivesNoAddressWithAWrongPhone`, `newCustomerWithAWrongPhoneMovesNoHousehold` and `unchangedCityRefutesAZipOnlyIfOtherMovesHaveTheirCities`.

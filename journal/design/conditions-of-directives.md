@@ -36,3 +36,4 @@ A typo at 1:1 among a customer's rows, and at 1:5 in the household, would otherw
 | Let a row take the newest value of a group that it enters | It copied a typo that the same vote rejected, which then had two rows | It waits for that vote |
 | Reject another entity's value in the first vote | In a table of employees, 10 desks that their former users gave up in the same feed were reverted | Its vote waits for two iterations, in which the former holder takes its new value |
 | Require that the column's values do not resemble each other | Beside `active` and `inactive`, a trusted `actrve` won | Not for a typo of a frequent value. `III` for `II` is a label, and no typo |
+| Take a row whose key a load has changed as moved, so that it does not vote | A household took a new phone in one feed, and the only row with a mistyped street was the only voter | Only in the columns that the directive does not name |

@@ -133,7 +133,8 @@ class SelectedValueTest {
   @Test
   void unrelatedValueOfOneTrustedRowWinsAndReachesTheReview() {
     createTable(TRUST);
-    Map<String, String> record = with(drawOldCustomer(), "first", "Karen");
+    Map<String, String> record =
+        with(drawOldCustomer(), "first", "Karen", "email", "k.lee7@example.com");
     List<Integer> rows = customers.addRows(2, record);
     customers.addRows(1, with(record, "feed", "HQ", "first", "Priya"));
 
@@ -229,6 +230,70 @@ class SelectedValueTest {
 
     assertRecord(rows, record);
     assertRecord(ownerRows, owner);
+  }
+
+  @Test
+  void newCustomerWithAWrongPhoneMovesNoHousehold() {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    List<Integer> ownerRows = customers.addRows(3, owner);
+    customers.table.runPass();
+    Map<String, String> record = with(customers.drawCustomer(), "day", NEWEST_DAY);
+    List<Integer> rows = customers.addRows(1, with(record, "phone", getCell(owner, "phone")));
+
+    customers.table.runPass();
+
+    assertRecord(ownerRows, owner);
+    assertRecord(rows, with(record, "phone", NULL));
+  }
+
+  @Test
+  void insertedRowOfAMemberMovesItsHousehold() {
+    createTable(LATEST);
+    Map<String, String> household = with(customers.drawHousehold(), "day", OLD_DAY);
+    Map<String, String> member = customers.drawCustomer(household);
+    Map<String, String> housemate = customers.drawCustomer(household);
+    customers.addRows(1, member);
+    List<Integer> rows = customers.addRows(3, housemate);
+    customers.table.runPass();
+    String[] address = {"street", "9 Cove St", "zip", "93527", "city", "Newport"};
+    customers.addRows(1, with(with(member, address), "day", NEWEST_DAY));
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(housemate, address));
+  }
+
+  @Test
+  void rowsThatTakeANewPhoneTogetherOutvoteATypoOfTheirLoad() {
+    createTable(LATEST);
+    Map<String, String> record = with(drawOldCustomer(), "street", "6993 Fenberg Rd");
+    Map<String, String> housemate = customers.drawCustomer(record);
+    List<Integer> rows = customers.addRows(6, record);
+    int housemateRow = customers.addRows(1, housemate).getFirst();
+    customers.table.runPass();
+    record = with(record, "phone", "617-555-0142");
+    for (int row : rows) {
+      writeRecord(row, record);
+    }
+    writeRecord(
+        housemateRow, with(housemate, "phone", "617-555-0142", "street", "6953 Fenberg Rd"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void trustedFirstNameLosesToTheOneInTheEmail() {
+    createTable(TRUST);
+    Map<String, String> record =
+        with(drawOldCustomer(), "first", "Karen", "email", "karen.lee7@example.com");
+    List<Integer> rows = customers.addRows(2, record);
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ", "first", "Priya")));
+
+    assertThat(customers.table.runPass()).singleElement().matches(SelectedValueTest::needsReview);
+    assertRecord(rows, record);
   }
 
   @Test

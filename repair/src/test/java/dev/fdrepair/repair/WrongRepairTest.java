@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.repair.pass.RepairPass;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,54 @@ class WrongRepairTest {
 
     assertThat(customers.getCells(rows.getLast(), List.of("street", "zip")))
         .containsExactly(STREET, "45492");
+  }
+
+  @Test
+  void anotherCustomersEmailFillsNoGap() {
+    CustomerTable customers = createTableWithNullEmails();
+    Map<String, String> owner = customers.drawCustomer();
+    customers.addRows(3, owner);
+    List<Integer> rows = customers.addRows(2, with(customers.drawCustomer(), "email", NULL));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "email", getCell(owner, "email"));
+
+    assertThat(repairCell(customers, rows.getLast(), "email")).isEqualTo(NULL);
+  }
+
+  @Test
+  void commonSpellingWinsATieOfUncommonValues() {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    List<Integer> rows = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      Map<String, String> record = customers.drawCustomer();
+      rows.addAll(customers.addRows(1, with(record, "email", "berman" + index + "@example.com")));
+      customers.addRows(
+          1,
+          with(record, "email", "berman" + index + "@e" + "sdtlmnrb".charAt(index) + "ample.com"));
+    }
+
+    customers.table.runPass();
+
+    assertThat(rows).allMatch(row -> customers.table.getCell(row, "email").endsWith("example.com"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"email", "last"})
+  void nameInTheEmailDecidesATie(String column) {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    Map<Integer, String> expectedByRow = new HashMap<>();
+    for (int index = 0; index < 8; index++) {
+      Map<String, String> record = customers.drawCustomer();
+      String other = getCell(customers.drawCustomer(), column);
+      expectedByRow.put(customers.addRows(1, record).getFirst(), getCell(record, column));
+      customers.addRows(1, with(record, column, other));
+    }
+
+    customers.table.runPass();
+
+    assertThat(expectedByRow)
+        .allSatisfy((row, expected) ->
+            assertThat(customers.table.getCell(row, column)).isEqualTo(expected));
   }
 
   @Test

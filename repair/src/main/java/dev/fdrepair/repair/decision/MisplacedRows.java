@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * once {@link #setChangeCounts} has returned.
  */
 final class MisplacedRows {
+  /** In a group of more entities, such as a department, a new one often reports a change first. */
+  private static final int MAX_HOUSEHOLD_ENTITY_COUNT = 6;
+
   private final RuleIndex rules;
 
   /** The key columns whose changes mostly come with the dependents of the new key. */
@@ -86,6 +89,9 @@ final class MisplacedRows {
     if (!isLatest && maintainedKeys.isEmpty()) {
       return RuleIndex.NONE;
     }
+    if (isLatest && isNewcomer(row, violation)) {
+      return rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
+    }
     int column = findForeignKey(row, violation);
     return column != RuleIndex.NONE
             && (isLatest || maintainedKeys.get(column))
@@ -93,6 +99,43 @@ final class MisplacedRows {
                 || hasOtherAcceptedValue(violation, row.getValue(violation.getColumn())))
         ? column
         : RuleIndex.NONE;
+  }
+
+  /**
+   * Whether the row was inserted for an entity that is new to a small group, and contradicts what
+   * the last pass accepted there in several columns, as a new customer with a wrong phone does.
+   */
+  private boolean isNewcomer(ViolatingRow row, Violation violation) {
+    Group group = violation.getGroup();
+    int[] keyColumns = rules.getKeyColumns(group.getDeterminant());
+    CellHistory history = row.getTimeline().getHistory(keyColumns[0]);
+    if (keyColumns.length > 1
+        || !isLoaded(history)
+        || !history.changes().isEmpty()
+        || row.getTimeline().findRewrite(keyColumns[0]) != null) {
+      return false;
+    }
+    return contradictsOtherEntities(row, violation)
+        && Iterables.any(
+            row.getViolations(),
+            other ->
+                other != violation
+                    && other.getGroup() == group
+                    && contradictsOtherEntities(row, other));
+  }
+
+  private boolean contradictsOtherEntities(ViolatingRow row, Violation violation) {
+    int column = violation.getColumn();
+    Value accepted = findUnrelatedValue(violation.getGroup(), column, row.getValue(column));
+    Violation.Side own = violation.findSide(row.getValue(column));
+    Violation.Side other = accepted == null ? null : violation.findSide(accepted);
+    return own != null
+        && other != null
+        && !violation.getRule().isApproximate()
+        && other.support().states().acceptedCount() > 0
+        && Long.bitCount(own.support().entityMask()) == 1
+        && Long.bitCount(other.support().entityMask()) <= MAX_HOUSEHOLD_ENTITY_COUNT
+        && (own.support().entityMask() & other.support().entityMask()) == 0;
   }
 
   /** Whether a directive may select a key that the row's cell in {@code violation} contradicts. */

@@ -254,6 +254,7 @@ final class RowEvaluation {
     int column = conflict.column();
     return isWithTiedDefault(conflict)
         && !conflict.own().support().isDegraded()
+        && !SelectedValues.isOtherEntitysValue(conflict.own().support())
         && !row.sharesWithOtherEntity(conflict.group())
         && NullMarkers.isRealValue(rules.getTable(), column, conflict.own().value())
         && conflicts.stream()

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.Violation;
@@ -106,13 +107,32 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
           other.value() == null
               ? other.support().states().acceptedCount() > 0
               : isData(violation.getColumn(), other) && other.support().sharingEvidence() < 0;
-      if (isOtherEntitysValue(side.support())
-          && replacesOwnValue
+      if (((isOtherEntitysValue(side.support()) && replacesOwnValue)
+              || isContradictedByRecord(violation, side, other))
           && !Iterables.any(violations, leading -> hasFurtherChange(violation, side, leading))) {
         violation.rejectSide(side);
         return;
       }
     }
+  }
+
+  /**
+   * Whether {@code trust} selects a frequent value, although another dependent of all rows spells
+   * out the conflicting one, as an email does a first name.
+   */
+  private boolean isContradictedByRecord(
+      Violation violation, Violation.Side side, Violation.Side other) {
+    int column = violation.getColumn();
+    ValueModel values = errors.getValueModel(column);
+    if (rules.prefersNewest(column)
+        || !isData(column, other)
+        || !values.getDomain().isFreeText()
+        || !values.isEstablished(side.getValue())) {
+      return false;
+    }
+    Group group = violation.getGroup();
+    return group.isSpelledOut(rules, other.getValue())
+        && !group.isSpelledOut(rules, side.getValue());
   }
 
   static boolean isOtherEntitysValue(Support support) {

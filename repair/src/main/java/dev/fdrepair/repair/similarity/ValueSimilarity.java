@@ -242,6 +242,29 @@ public final class ValueSimilarity {
         && (bytes[index] < 0 || Character.isLetter(bytes[index]));
   }
 
+  /** Whether {@code word} is one of the runs of letters in {@code text}, in any case. */
+  public static boolean containsWord(Value text, Value word) {
+    byte[] bytes = text.getBytes();
+    byte[] wordBytes = word.getBytes();
+    int length = wordBytes.length;
+    for (int start = 0;
+        length >= MIN_ABBREVIATION_LENGTH
+            && start + length <= Math.min(bytes.length, MAX_COMPARED_LENGTH);
+        start++) {
+      int count = 0;
+      while (count < length
+          && isLetter(wordBytes, count)
+          && NORMAL_BYTES[Byte.toUnsignedInt(bytes[start + count])]
+              == NORMAL_BYTES[Byte.toUnsignedInt(wordBytes[count])]) {
+        count++;
+      }
+      if (count == length && !isLetter(bytes, start - 1) && !isLetter(bytes, start + length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether one value is the other in another notation, or a lossy copy of it. */
   public static boolean isOtherForm(Value left, Value right) {
     return Math.max(left.getLength(), right.getLength()) <= MAX_COMPARED_LENGTH

@@ -8,6 +8,7 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.PreferredValue;
 import dev.fdrepair.repair.count.ValueAggregate;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.ValueDomain;
@@ -91,6 +92,22 @@ public final class Group {
       absentKeyColumn = result;
     }
     return result;
+  }
+
+  /**
+   * Whether {@code value} is a word of a dependent on which all rows agree, or the reverse, as a
+   * first name and an email are. The group must be known.
+   */
+  public boolean isSpelledOut(RuleIndex rules, Value value) {
+    for (int column : rules.getDependents(determinant)) {
+      Value text = getSummary().isViolated(column) ? null : getPluralityValue(column);
+      if (text != null
+          && (ValueSimilarity.containsWord(text, value)
+              || ValueSimilarity.containsWord(value, text))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns {@link GroupRows#majorityWorker} of a selected group. */
