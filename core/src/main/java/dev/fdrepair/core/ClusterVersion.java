@@ -148,6 +148,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether every shard can list the parts of a global index for which it has no value. */
+  public boolean listsEmptyIndexParts() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a delete leaves a tombstone. */
   public boolean hasTombstones() {
     return isAtLeast(V8);

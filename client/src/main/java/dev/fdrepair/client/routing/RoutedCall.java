@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +29,12 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private static final long MIN_LEADER_CHECK_MILLIS = 200;
 
   private static final long MAX_LEADER_CHECK_MILLIS = 400;
+
+  /**
+   * A bulk call is often slow, and its probes would open a second connection between each two nodes
+   * that share bulk work. This is still shorter than an election.
+   */
+  private static final long FIRST_BULK_CHECK_MILLIS = 1_500;
 
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 320;
@@ -196,7 +203,9 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
     void scheduleLeaderCheck() {
       long delayMillis =
-          Math.clamp(2 * checkMillis, MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS);
+          checkMillis == 0 && request.method().trafficClass() != TrafficClass.INTERACTIVE
+              ? FIRST_BULK_CHECK_MILLIS
+              : Math.clamp(2 * checkMillis, MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS);
       checkMillis = delayMillis;
       checkTimer = scheduler.schedule(Duration.ofMillis(delayMillis), this::checkLeader);
     }

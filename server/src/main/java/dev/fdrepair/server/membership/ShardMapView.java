@@ -14,6 +14,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.MembershipView;
@@ -30,11 +31,19 @@ import java.util.stream.Stream;
 
 /** Gives the local replicas the node's shard map, and confirms it on demand. Thread-safe. */
 public final class ShardMapView implements MembershipView {
-  /** See {@link ShardMapWriter#readMapOnOwnTimeline}. */
+  /**
+   * See {@link ShardMapWriter#readMapOnOwnTimeline}. All nodes may call it at once, so it uses the
+   * connections of their heartbeats.
+   */
   static final Method<Empty, ShardMapChanges> CONFIRM_SHARD_MAP =
-      Method.of("membership.confirmShardMap", Role.NODE, Empty.parser(), ShardMapChanges.parser());
+      Method.of("membership.confirmShardMap", Role.NODE, Empty.parser(), ShardMapChanges.parser())
+          .withTrafficClass(TrafficClass.BULK);
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** After a restart of all nodes, each member of the controller has a handshake with each. */
+  private static final Duration CALL_TIMEOUT_PER_NODE = Duration.ofMillis(25);
+
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL_PER_NODE = Duration.ofMillis(5);
 
@@ -45,6 +54,7 @@ public final class ShardMapView implements MembershipView {
   private final CopyMarker copyMarker;
   private volatile boolean isUnconfirmedCopy;
   private final int localNode;
+  private final Duration callTimeout;
   private final Duration retryInterval;
   private final CompletableFuture<Void> leaderConfirmation = new CompletableFuture<>();
 
@@ -75,6 +85,10 @@ public final class ShardMapView implements MembershipView {
     this.scheduler = environment.scheduler();
     this.transport = transport;
     this.controller = controller;
+    this.callTimeout =
+        Comparators.max(
+            MIN_CALL_TIMEOUT,
+            CALL_TIMEOUT_PER_NODE.multipliedBy(controller.getShardMap().getNodeCount()));
     this.retryInterval =
         Comparators.max(
             MIN_RETRY_INTERVAL,
@@ -206,7 +220,7 @@ public final class ShardMapView implements MembershipView {
                 .distinct()
                 .map(node ->
                     transport.call(
-                        node, CONFIRM_SHARD_MAP, Empty.getDefaultInstance(), CALL_TIMEOUT))
+                        node, CONFIRM_SHARD_MAP, Empty.getDefaultInstance(), callTimeout))
                 .toList()),
         (response, _) -> {
           Optional<ShardMapChanges> changes = response.filter(map -> !isOfSecondCluster(map));
@@ -253,7 +267,7 @@ public final class ShardMapView implements MembershipView {
     }
     Futures.onCompletion(
         transport.call(
-            node, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), CALL_TIMEOUT),
+            node, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), callTimeout),
         (changes, failure) -> {
           if (failure == null) {
             controller.updateShardMap(changes);

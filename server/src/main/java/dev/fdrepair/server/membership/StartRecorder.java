@@ -8,6 +8,7 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.RaftService;
@@ -23,7 +24,8 @@ import java.util.concurrent.Executors;
  */
 final class StartRecorder {
   static final Method<NodeStart, ShardMapChanges> RECORD_START =
-      Method.of("membership.recordStart", Role.NODE, NodeStart.parser(), ShardMapChanges.parser());
+      Method.of("membership.recordStart", Role.NODE, NodeStart.parser(), ShardMapChanges.parser())
+          .withTrafficClass(TrafficClass.BULK);
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);

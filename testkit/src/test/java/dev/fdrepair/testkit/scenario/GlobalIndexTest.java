@@ -108,6 +108,43 @@ class GlobalIndexTest {
     }
   }
 
+  @Test
+  void buildReadsOnlyTheShardsThatHaveValuesForItsPart() {
+    try (var fixture = new ClusterFixture(6, 12)) {
+      fixture.loadRows(
+          COLUMNS, List.of(List.of("0", "zip", "phone0"), List.of("1", "zip", "other")));
+      fixture.admin.createIndex(TABLE, "phone", "phones");
+      Table table = fixture.client.openTable(TABLE);
+
+      List<String> requests = listRequests(fixture, () -> awaitGlobalIndex(fixture, table));
+
+      assertThat(requests)
+          .filteredOn(method -> method.startsWith("globalIndex."))
+          .hasSizeLessThanOrEqualTo(6 * table.getShardCount());
+      assertFoundWithoutBroadcast(fixture, table, "other", "1");
+    }
+  }
+
+  /** The new part must not rely on what the shards had at the time of the first builds. */
+  @Test
+  void rebuiltPartHasTheWritesSinceTheFirstBuilds() {
+    try (var fixture = new ClusterFixture(6, 8)) {
+      fixture.loadRows(COLUMNS, List.of(List.of("0", "zip", "phone0")));
+      fixture.admin.createIndex(TABLE, "phone", "phones");
+      Table table = fixture.client.openTable(TABLE);
+      awaitGlobalIndex(fixture, table);
+      table.put(Key.of("new"), Map.of("phone", "written"));
+
+      int node = findPartLeader(fixture, table, "written");
+      fixture.cluster.getProcess(node).kill();
+      fixture.simulation.runFor(Duration.ofSeconds(3));
+      assertThat(findKeys(table, "written")).containsExactly("new");
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+
+      assertFoundWithoutBroadcast(fixture, table, "written", "new");
+    }
+  }
+
   /** The values move between the rows, so a stale part would name the wrong shards. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

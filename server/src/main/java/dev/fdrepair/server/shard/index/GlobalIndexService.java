@@ -3,6 +3,7 @@ package dev.fdrepair.server.shard.index;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.GlobalIndexKey;
@@ -19,6 +20,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.proto.ChangedShards;
+import dev.fdrepair.server.shard.proto.EmptyParts;
 import dev.fdrepair.server.shard.proto.GlobalIndexChanges;
 import dev.fdrepair.server.shard.proto.GlobalIndexValues;
 import dev.fdrepair.server.shard.state.Announcer;
@@ -41,8 +43,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves, builds and updates the global index parts of the shards that a node leads. A part lasts
  * for one {@link TableEpoch}. The first lookup after that starts a build, and every shard that is
- * asked for all of its values builds its own part too. The first lookup in a new table version adds
- * the values of the commits since the last one. Thread-safe.
+ * asked for all of its values, or for its empty parts, builds its own part too. The first lookup in
+ * a new table version adds the values of the commits since the last one. Thread-safe.
  */
 public final class GlobalIndexService {
   private static final Logger LOGGER = LoggerFactory.getLogger(GlobalIndexService.class);
@@ -61,6 +63,9 @@ public final class GlobalIndexService {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_HASH_COUNT = 64;
 
+  /** A larger shard probably has values for every part, and all builds would wait for its scan. */
+  private static final int MAX_SUMMARIZED_ROW_COUNT = 65_536;
+
   private final Environment environment;
   private final Scheduler scheduler;
   private final ControllerClient controller;
@@ -78,6 +83,7 @@ public final class GlobalIndexService {
 
   /** What one shard has of one global index. */
   private static final class Slot {
+    final SharedRounds<List<EmptyParts>> emptyPartRounds = new SharedRounds<>();
     ShardReplica replica;
     TableEpoch epoch;
     @Nullable GlobalIndexPart part;
@@ -134,6 +140,10 @@ public final class GlobalIndexService {
     dispatcher.register(PartUpdater.READ_CHANGES, request -> readSlot(request, this::readChanges));
     dispatcher.register(
         PartUpdater.LIST_CHANGED_SHARDS, request -> readSlot(request, this::listChangedShards));
+    dispatcher.register(
+        PartUpdater.READ_EMPTY_PARTS, request -> readSlot(request, this::readEmptyParts));
+    dispatcher.register(
+        PartUpdater.LIST_SOURCE_SHARDS, request -> readSlot(request, this::listSourceShards));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
@@ -285,24 +295,46 @@ public final class GlobalIndexService {
 
   private CompletableFuture<GlobalIndexValues> readAllValues(
       Slot slot, ShardTable table, GlobalIndexRequest request) {
+    long version = slot.version;
+    return readColumn(slot, table, request, values -> values.readPart(request.getSourceShard()))
+        .thenApply(part -> part.setFirstVersion(version).setTableVersion(version).build());
+  }
+
+  /** A write that precedes a part has not been announced to it, so no earlier round will do. */
+  private CompletableFuture<ChangedShards> listSourceShards(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
+    return slot.emptyPartRounds
+        .joinNextRound(() -> updater.fetchEmptyParts(request, getPartCount(request)))
+        .thenApply(parts -> PartUpdater.listSourceShards(parts, request.getSourceShard()));
+  }
+
+  private CompletableFuture<EmptyParts> readEmptyParts(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
+    startBuildIfDue(slot, table, request);
+    EmptyParts.Builder response = EmptyParts.newBuilder().setTableVersion(slot.version);
+    return table.store().estimateRowCount() > MAX_SUMMARIZED_ROW_COUNT
+        ? CompletableFuture.completedFuture(response.build())
+        : readColumn(slot, table, request, ShardValues::findEmptyParts)
+            .thenApply(
+                parts -> response.setBitmap(ByteString.copyFrom(parts.toByteArray())).build());
+  }
+
+  private <T> CompletableFuture<T> readColumn(
+      Slot slot,
+      ShardTable table,
+      GlobalIndexRequest request,
+      Function<ShardValues, CompletableFuture<T>> reader) {
     if (slot.values == null) {
       slot.values =
           new ShardValues(slot.replica, table, request, getPartCount(request), openAccount());
     }
-    ShardValues values = slot.values;
-    slot.areValuesUsed = !values.hasFailed();
-    long version = slot.version;
-    return values
-        .readPart(request.getSourceShard())
-        .handle((part, failure) -> {
-          if (failure != null) {
-            // The reader must not repeat a scan that has failed for lack of memory.
-            throw new FdRepairException(
-                ErrorCode.FAILED_PRECONDITION,
-                FdRepairException.from(failure).getMessage(),
-                failure);
-          }
-          return part.setFirstVersion(version).setTableVersion(version).build();
+    slot.areValuesUsed = !slot.values.hasFailed();
+    return reader
+        .apply(slot.values)
+        .exceptionally(failure -> {
+          // The reader must not repeat a scan that has failed for lack of memory.
+          throw new FdRepairException(
+              ErrorCode.FAILED_PRECONDITION, FdRepairException.from(failure).getMessage(), failure);
         });
   }
 

@@ -2,9 +2,11 @@ package dev.fdrepair.server.shard.index;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.table.proto.GlobalIndexRequest;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -12,6 +14,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.server.shard.proto.ChangedShards;
+import dev.fdrepair.server.shard.proto.EmptyParts;
 import dev.fdrepair.server.shard.proto.GlobalIndexChanges;
 import dev.fdrepair.server.shard.proto.GlobalIndexValues;
 import dev.fdrepair.server.shard.state.ShardReplica;
@@ -27,7 +30,8 @@ import java.util.stream.IntStream;
 /**
  * Fetches the values that a part of a global index lacks. One shard, the <em>summarizer</em>, asks
  * all others once per version for which parts they have any. So a commit costs two requests per
- * shard, and one for each pair of shards between which it has a value.
+ * shard, and one for each pair of shards between which it has a value. A build likewise reads only
+ * the shards that have values for its part.
  */
 record PartUpdater(Scheduler scheduler, LeaderRouter router) {
   static final Method<GlobalIndexRequest, GlobalIndexValues> READ_VALUES =
@@ -49,6 +53,20 @@ record PartUpdater(Scheduler scheduler, LeaderRouter router) {
           Role.NODE,
           GlobalIndexRequest.parser(),
           ChangedShards.parser());
+  static final Method<GlobalIndexRequest, EmptyParts> READ_EMPTY_PARTS =
+      Method.of(
+              "globalIndex.readEmptyParts",
+              Role.NODE,
+              GlobalIndexRequest.parser(),
+              EmptyParts.parser())
+          .withTrafficClass(TrafficClass.BULK);
+  static final Method<GlobalIndexRequest, ChangedShards> LIST_SOURCE_SHARDS =
+      Method.of(
+              "globalIndex.listSourceShards",
+              Role.NODE,
+              GlobalIndexRequest.parser(),
+              ChangedShards.parser())
+          .withTrafficClass(TrafficClass.BULK);
 
   private static final int SUMMARIZER_SHARD = 0;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
@@ -69,6 +87,30 @@ record PartUpdater(Scheduler scheduler, LeaderRouter router) {
     }
   }
 
+  /** Returns the shards that a new {@code part} must read. */
+  static ChangedShards listSourceShards(List<EmptyParts> emptyPartsByShard, int part) {
+    ChangedShards.Builder sources = ChangedShards.newBuilder().setTableVersion(Long.MAX_VALUE);
+    for (int shard = 0; shard < emptyPartsByShard.size(); shard++) {
+      long version = emptyPartsByShard.get(shard).getTableVersion();
+      ByteString bitmap = emptyPartsByShard.get(shard).getBitmap();
+      if (part / Byte.SIZE < bitmap.size()
+          && (bitmap.byteAt(part / Byte.SIZE) & (1 << (part % Byte.SIZE))) != 0) {
+        sources
+            .setTableVersion(Math.min(sources.getTableVersion(), version))
+            .setFirstVersion(Math.max(sources.getFirstVersion(), version));
+      } else {
+        sources.addShards(shard);
+      }
+    }
+    return sources.build();
+  }
+
+  /** Asks every shard of the index that {@code cause} names. */
+  CompletableFuture<List<EmptyParts>> fetchEmptyParts(GlobalIndexRequest cause, int partCount) {
+    return callShards(
+        IntStream.range(0, partCount).boxed().toList(), READ_EMPTY_PARTS, createRequest(cause));
+  }
+
   /** {@code cause} names the index, and {@code version} has been committed. */
   CompletableFuture<Summary> fetchSummary(GlobalIndexRequest cause, int partCount, long version) {
     GlobalIndexRequest.Builder request = createRequest(cause).setKnownVersion(version);
@@ -85,19 +127,19 @@ record PartUpdater(Scheduler scheduler, LeaderRouter router) {
     part.getLastVersion().ifPresent(request::setKnownVersion);
     List<Integer> shards;
     long lastVersion = Long.MAX_VALUE;
-    if (request.hasKnownVersion()) {
+    long firstVersion = 0;
+    if (request.hasKnownVersion() || Release.getActiveVersion().listsEmptyIndexParts()) {
+      var method = request.hasKnownVersion() ? LIST_CHANGED_SHARDS : LIST_SOURCE_SHARDS;
       ChangedShards changed =
-          scheduler
-              .await(callShards(List.of(SUMMARIZER_SHARD), LIST_CHANGED_SHARDS, request))
-              .getFirst();
+          scheduler.await(callShards(List.of(SUMMARIZER_SHARD), method, request)).getFirst();
       shards = new ArrayList<>(changed.getShardsList());
+      firstVersion = changed.getFirstVersion();
       lastVersion = changed.getTableVersion();
     } else {
       shards = new ArrayList<>(IntStream.range(0, partCount).boxed().toList());
     }
     // The parts then ask different shards at any time.
     Collections.rotate(shards, -cause.getShard());
-    long firstVersion = 0;
     Map<Integer, int[]> fingerprintsByShard = new HashMap<>();
     for (List<Integer> batch :
         Lists.partition(

@@ -16,6 +16,7 @@ import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -70,6 +71,19 @@ final class ShardValues implements AutoCloseable {
         writtenFingerprints[part].forEach(values::addFingerprints);
       }
       return values;
+    });
+  }
+
+  /** Yields the parts for which {@link #readPart} would yield nothing. */
+  CompletableFuture<BitSet> findEmptyParts() {
+    return storedFingerprints.thenApply(stored -> {
+      var parts = new BitSet();
+      synchronized (this) {
+        for (int part = 0; part < stored.length; part++) {
+          parts.set(part, stored[part].isEmpty() && writtenFingerprints[part].isEmpty());
+        }
+      }
+      return parts;
     });
   }
 
