@@ -17,10 +17,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Takes the cuts of all tables at one instant, for which it needs all of their locks. It waits for
@@ -75,6 +77,7 @@ final class TableCutter {
   private Optional<Catalog> lockTables() {
     long holdStartNanos = context.scheduler().getNanoTime();
     long recoveryStartNanos = holdStartNanos;
+    Set<String> awaitedNames = Set.of();
     while (true) {
       Catalog catalog = controller.getLocalCatalog();
       BackupJob job = catalog.state().getBackup().getRunningJob();
@@ -103,20 +106,33 @@ final class TableCutter {
             "table \"%s\" has not recovered from the loss of replicas; run `cluster recover`, or drop it"
                 .formatted(unrecovered.get().getTable().getName()));
       }
-      Optional<Catalog> locked = requestLocks(selectNextTables(missingTables, hasLocks));
+      List<TableRecord> nextTables = selectNextTables(missingTables, awaitedNames, hasLocks);
+      awaitedNames =
+          nextTables.stream().map(table -> table.getTable().getName()).collect(Collectors.toSet());
+      Optional<Catalog> locked = requestLocks(nextTables);
       if (locked.isPresent()) {
         return locked;
       }
     }
   }
 
-  /** The oldest operation is the likeliest to last long, so no lock is held while it runs. */
+  /**
+   * The oldest operation is the likeliest to last long, so no lock is held while it runs. The job
+   * keeps requesting the tables of {@code awaitedNames}, or it would lose its position in their
+   * queues.
+   */
   private static List<TableRecord> selectNextTables(
-      List<TableRecord> missingTables, boolean hasLocks) {
+      List<TableRecord> missingTables, Set<String> awaitedNames, boolean hasLocks) {
+    Predicate<TableRecord> isAwaited = table -> awaitedNames.contains(table.getTable().getName());
     List<TableRecord> busyTables =
         missingTables.stream()
-            .filter(table -> table.getLockOperationId() != 0 || table.getRecoveryVersion() > 0)
-            .sorted(Comparator.comparingLong(TableRecord::getLockOperationId))
+            .filter(table ->
+                table.getLockOperationId() != 0
+                    || table.getRecoveryVersion() > 0
+                    || isAwaited.test(table))
+            .sorted(
+                Comparator.comparing(isAwaited.negate()::test)
+                    .thenComparingLong(TableRecord::getLockOperationId))
             .limit(hasLocks ? Long.MAX_VALUE : 1)
             .toList();
     return busyTables.isEmpty() ? missingTables : busyTables;
