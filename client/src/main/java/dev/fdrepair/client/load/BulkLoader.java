@@ -178,7 +178,8 @@ public final class BulkLoader {
                 .orElseGet(() ->
                     runLoad(operation, plan.build(), number, stager, lease, singleRejectListener));
           } catch (FdRepairException failure) {
-            if (!EXCLUSION_CODES.contains(failure.getCode()) || !operation.isExcluded()) {
+            if (!EXCLUSION_CODES.contains(failure.getCode())
+                || !(operation.isExcluded() || stager.hasLeftCommit())) {
               throw failure;
             }
             stager.restartAfterExclusion();

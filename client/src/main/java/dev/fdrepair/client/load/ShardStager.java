@@ -55,6 +55,9 @@ final class ShardStager {
   private static final int MAX_MEMORY_WAIT_COUNT = 20;
   private static final int MAX_MEMORY_WAIT_SECONDS = 8;
 
+  /** A load that cannot release its open shards may be what the others wait for. */
+  private static final int MAX_HOLDING_WAIT_COUNT = 4;
+
   /** A shard counts this many rows in about a second, for which the loads of a group wait. */
   private static final int MAX_SHARED_ROW_COUNT = 1 << 19;
 
@@ -82,6 +85,7 @@ final class ShardStager {
   private int attemptCount;
 
   private int exclusionCount;
+  private boolean hasLeftCommit;
   private Duration uploadTime = Duration.ZERO;
 
   /** The shards that {@link #uploadRows} has left ready for staging. */
@@ -148,12 +152,18 @@ final class ShardStager {
                 upload.rowCount() <= MAX_SHARED_ROW_COUNT && !upload.dependsOnStoredRows());
   }
 
+  /** Whether {@link #stageAllShards} has failed only because the load had joined others. */
+  boolean hasLeftCommit() {
+    return hasLeftCommit;
+  }
+
   /** Forgets what an excluded operation has staged, and uploads the rows for the next one. */
   void restartAfterExclusion() {
     uploads.clear();
     stagedShards.clear();
     stagings.clear();
     attemptCount = 0;
+    hasLeftCommit = false;
     if (++exclusionCount <= MAX_EXCLUSION_COUNT) {
       uploadRows(unlockedPlan);
     }
@@ -161,18 +171,22 @@ final class ShardStager {
 
   /** Returns the final response of each shard. {@code plan} has the operation that is open. */
   Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
+    boolean isMember = plan.getId().getFirstOperationId() != 0;
     // The table's columns, settings or shards may have changed before the lock.
-    boolean isPlanUnchanged =
-        plan.toBuilder().clearId().build().equals(unlockedPlan.toBuilder().clearId().build());
-    if (!isPlanUnchanged) {
+    if (!plan.toBuilder().clearId().build().equals(unlockedPlan.toBuilder().clearId().build())) {
       uploads.clear();
+      if (isMember) {
+        unlockedPlan = plan.toBuilder().setId(unlockedPlan.getId()).build();
+        throw leaveCommit();
+      }
     }
     stageUploads(plan.getId());
-    // A member's open shards would hold their memory until the earlier members have staged.
-    boolean repeatsUploads = isPlanUnchanged && plan.getId().getFirstOperationId() != 0;
     int shardCount = plan.getShardCount();
     while (stagedShards.size() < shardCount && attemptCount < MAX_ATTEMPTS) {
-      if (repeatsUploads && uploadMissingShards()) {
+      if (isMember) {
+        if (!uploadMissingShards()) {
+          throw leaveCommit();
+        }
         stageUploads(plan.getId());
       } else {
         LoadPlan attempt = withAttempt(plan, ++attemptNumber);
@@ -259,6 +273,15 @@ final class ShardStager {
     return new TreeMap<>(Maps.transformValues(opened, OpenShardResponse::getNodeId));
   }
 
+  /**
+   * A member never opens a shard under the lock. It would hold that memory until the earlier
+   * members have staged, which can be waiting for it.
+   */
+  private FdRepairException leaveCommit() {
+    hasLeftCommit = true;
+    return new FdRepairException(ErrorCode.UNAVAILABLE, "the load must upload its rows again");
+  }
+
   private boolean resumesUploads() {
     return controller.getShardMap().getClusterVersion().resumesUploads();
   }
@@ -280,11 +303,12 @@ final class ShardStager {
           "Node {} has no memory for an upload beside {} others",
           refusal.get().getNodeId(),
           refusal.get().getOtherUploadCount());
-      if (uploads.isEmpty() && stagedShards.isEmpty()) {
+      boolean canRelease = uploads.isEmpty() && stagedShards.isEmpty();
+      if (canRelease) {
         lease.discardRows();
       }
       if (refusal.get().getOtherUploadCount() < MIN_AWAITED_UPLOAD_COUNT
-          || waitCount == MAX_MEMORY_WAIT_COUNT) {
+          || waitCount == (canRelease ? MAX_MEMORY_WAIT_COUNT : MAX_HOLDING_WAIT_COUNT)) {
         return false;
       }
       // Loads that open their shards at the same time refuse each other, so their delays differ.

@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadMethods;
@@ -168,6 +169,31 @@ class ConcurrentLoadTest {
     }
     assertThat(readCount).hasValue(14);
     assertFeedCount(14);
+  }
+
+  @Test
+  void loadsThatWaitForANewColumnDoNotWaitForEachOthersMemory() {
+    try (MemoryAccount memory = getMemory(1).openAccount(MemoryPool.LOADS)) {
+      memory.reserveBytes(memory.getAvailableBytes() / 2 - (50 << 20));
+      List<CompletableFuture<LoadResult>> loads;
+      try (LoadOperation addition = fixture.admin.beginLoad(TABLE, List.of("added"))) {
+        loads = startFeeds(20, Duration.ofSeconds(1));
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        addition.commit();
+      }
+      long reservedBytes = memory.getReservedBytes();
+      long peakBytes = 0;
+
+      while (!loads.stream().allMatch(CompletableFuture::isDone)) {
+        fixture.simulation.runFor(Duration.ofMillis(100));
+        peakBytes = Math.max(peakBytes, getMemory(1).getReservedBytes(MemoryPool.LOADS));
+      }
+
+      // Each of the node's two shards takes 4 MiB for a load that opens it under the lock.
+      assertThat(peakBytes - reservedBytes).isLessThan(80L << 20);
+      var _ = awaitAll(loads);
+    }
+    assertFeedCount(20);
   }
 
   @Test
