@@ -10,7 +10,8 @@
 - The loads then [committed one by one](concurrent-loads-commit-one-by-one.md).
 
 **Fix.** `NodeLossDetector` ends these calls if the node does not answer a probe, and all of its shards have other leaders. The second condition keeps load from looking like a loss, and
-a broken link from ending calls that a relay can carry. The second delegate is on another host, and the third is the coordinator. Another node reads the part of a lost one if the source is relocatable.
+a broken link from ending calls that a relay can carry. The second delegate is on another host. The coordinator stands in only if both are lost, or after four failures.
+At first it did so after two, and for later steps too. On 400 busy nodes, the second delegate then timed out 43 times in one run, and each timeout moved a batch's calls to the controller's leader. Another node reads the part of a lost one if the source is relocatable.
 
 **Not chosen.** A TCP probe misses a paused process, and fails on a link that has a relay. The controller's view of the nodes takes 6.5 s at this size, and is missing when its leader is on the lost machine.
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The shards whose preferred leaders are about √n consecutive nodes. The coordinator sends a step
  * to one of those nodes, the delegate, so no node makes more than a few times √n calls per step.
- * After a failure the delegate is a node on another host, and then the coordinator. Thread-safe.
+ * After a failure the delegate is a node on another host. Thread-safe.
  */
 final class ShardBatch {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardBatch.class);
@@ -37,10 +37,17 @@ final class ShardBatch {
   /** The timeout doubles after each slow failure, so that all shards can finish within one call. */
   private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
+  /** Load delays all delegates at once, so the coordinator does not take their calls sooner. */
+  private static final int MAX_DELEGATE_FAILURES = 4;
+
   private final Scheduler scheduler;
   private final Transport transport;
   private final NodeLossDetector lossDetector;
+  private final int coordinator;
+
+  /** Empty if the coordinator serves the batch. */
   private final List<Integer> delegates;
+
   private final List<Integer> shards;
   private volatile int delegateIndex;
 
@@ -48,11 +55,13 @@ final class ShardBatch {
       Scheduler scheduler,
       Transport transport,
       NodeLossDetector lossDetector,
+      int coordinator,
       List<Integer> delegates,
       List<Integer> shards) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.lossDetector = lossDetector;
+    this.coordinator = coordinator;
     this.delegates = delegates;
     this.shards = shards;
   }
@@ -80,12 +89,11 @@ final class ShardBatch {
           nodes.stream()
               .flatMap(node -> shardsByLeader.getOrDefault(node, List.of()).stream())
               .toList();
-      // All nodes of a batch may be removed during a step, so the coordinator is the last delegate.
       List<Integer> delegates =
           nodes.contains(nodeId) || shardsByLeader.size() <= batchSize
-              ? List.of(nodeId)
-              : Stream.concat(selectDelegates(shardMap, nodes), Stream.of(nodeId)).toList();
-      batches.add(new ShardBatch(scheduler, transport, lossDetector, delegates, shards));
+              ? List.of()
+              : selectDelegates(shardMap, nodes).toList();
+      batches.add(new ShardBatch(scheduler, transport, lossDetector, nodeId, delegates, shards));
     }
     return batches;
   }
@@ -103,33 +111,45 @@ final class ShardBatch {
   /** Runs {@code step} on this batch's shards, and repeats retryable failures until cancelled. */
   CompletableFuture<OperationCounts> runStep(StepRequest step, Cancellation cancellation) {
     var result = new CompletableFuture<OperationCounts>();
-    callDelegate(step.toBuilder().addAllShards(shards).build(), cancellation, result);
+    callDelegate(
+        step.toBuilder().addAllShards(shards).build(), /* failureCount= */ 0, cancellation, result);
     return result;
   }
 
   private void callDelegate(
-      StepRequest request, Cancellation cancellation, CompletableFuture<OperationCounts> result) {
+      StepRequest request,
+      int failureCount,
+      Cancellation cancellation,
+      CompletableFuture<OperationCounts> result) {
     int index = delegateIndex;
     long startNanos = scheduler.getNanoTime();
     Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-    int delegate = delegates.get(index);
+    // All nodes of a batch may be lost or removed. A step's first call checks that again.
+    boolean isCoordinator =
+        delegates.isEmpty()
+            || failureCount % (MAX_DELEGATE_FAILURES + 1) == MAX_DELEGATE_FAILURES
+            || (failureCount > 0 && delegates.stream().allMatch(lossDetector::isLost));
+    int delegate = isCoordinator ? coordinator : delegates.get(index);
     CompletableFuture<OperationCounts> call =
         transport.call(delegate, DelegateService.RUN_STEP, request, timeout);
-    boolean isCoordinator = index == delegates.size() - 1;
     Futures.onCompletion(
         isCoordinator ? call : lossDetector.failOnLoss(delegate, call.copy()),
         (counts, failure) -> {
           if (failure == null) {
             result.complete(counts);
           } else if (failure.getCode().isRetryable() && !cancellation.isCancelled()) {
-            delegateIndex = (index + 1) % delegates.size();
+            if (!isCoordinator) {
+              delegateIndex = (index + 1) % delegates.size();
+            }
             boolean wasSlow = scheduler.getNanoTime() - startNanos >= timeout.toNanos() / 2;
             if (wasSlow) {
               LOGGER.info(
                   "The step of delegate {} is repeated: {}", delegate, failure.getMessage());
             }
             StepRequest nextRequest = wasSlow ? extendTimeout(request) : request;
-            scheduler.schedule(RETRY_DELAY, () -> callDelegate(nextRequest, cancellation, result));
+            scheduler.schedule(
+                RETRY_DELAY,
+                () -> callDelegate(nextRequest, failureCount + 1, cancellation, result));
           } else {
             result.completeExceptionally(failure);
           }
