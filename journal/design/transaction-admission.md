@@ -29,6 +29,9 @@ A client reduces its window of attempts by a quarter after a flagged refusal, an
 because those for an unavailable shard would otherwise fill the window. A transaction waits for at most half of its remaining time: one that started just
 before its deadline would end with an unknown outcome.
 
+Tests of that design found two gaps, so parts and attempts now [weigh by their size](../bugs/prepared-parts-exhaust-heap.md), and the transactions of a
+[stalled shard](../bugs/unavailable-shard-fills-transaction-window.md) wait outside the window.
+
 ## Measurements
 
 Three nodes of 512 MiB and one client shared 32 cores with other work, at a load average of 80 to 120. The client kept a fixed number of conflict-free
@@ -52,6 +55,6 @@ Single writes and scans needed no change. In one run each, 4,000 writes in fligh
 
 ## Open
 
-- A retried prepare is never refused, and a new leader does not count the parts that it inherits. The 6 MiB per shard still bound both.
+- A new leader's limit does not count the parts that it inherits. The node's pool does.
 - One overloaded shard shrinks its client's window for all shards.
 - Clients of 0.3.0 have no window. They can connect only until `finalize`, and were not measured.

@@ -45,6 +45,7 @@ public final class TableClient {
 
   private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
   private final TransactionWindow transactionWindow;
+  private final StalledShards stalledShards;
 
   public TableClient(
       Environment environment,
@@ -56,6 +57,7 @@ public final class TableClient {
     this.controller = controller;
     this.admin = admin;
     this.transactionWindow = new TransactionWindow(environment.scheduler());
+    this.stalledShards = new StalledShards(environment.scheduler(), controller.getRouter());
   }
 
   /** Returns a handle of {@code table} without contacting the cluster. */
@@ -87,6 +89,10 @@ public final class TableClient {
 
   void recordGlobalIndexes(long tableId, List<GlobalIndexKey> globalIndexes) {
     globalIndexesByTableId.put(tableId, globalIndexes);
+  }
+
+  StalledShards getStalledShards() {
+    return stalledShards;
   }
 
   TransactionWindow getTransactionWindow() {

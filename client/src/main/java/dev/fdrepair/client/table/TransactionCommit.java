@@ -11,6 +11,7 @@ import dev.fdrepair.client.table.proto.CommitStep;
 import dev.fdrepair.client.table.proto.PrepareStep;
 import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.proto.WriteResponse.Status;
 import dev.fdrepair.client.table.wire.RowLimits;
@@ -48,6 +49,9 @@ final class TransactionCommit {
   /** The shards release the locks themselves after about this time. */
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
 
+  /** No shard has this operation, so a commit step that requires it conflicts. */
+  private static final long INVALID_OPERATION_ID = -1;
+
   private static final Set<Status> REPEATABLE_STATUSES =
       Sets.immutableEnumSet(Status.CONFLICT, Status.KNOWN_POSITION_OUTDATED);
 
@@ -57,6 +61,9 @@ final class TransactionCommit {
   private final Scheduler scheduler;
   private final long deadlineNanos;
   private final long sequence;
+  private final long weight;
+  private final List<Integer> shards;
+  private final StalledShards stalledShards;
   private long backoffMicros = FIRST_BACKOFF_MICROS;
 
   /** Whether a shard has refused the latest attempt for its load. */
@@ -69,17 +76,18 @@ final class TransactionCommit {
     scheduler = table.client().getScheduler();
     deadlineNanos = scheduler.getNanoTime() + table.timeout().toNanos();
     sequence = table.client().getTransactionWindow().allocateSequence();
-    RowLimits.checkLimit(
-        "the number of mutations in the write",
-        parts.stream().mapToLong(part -> part.indexes().size()).sum(),
-        RowLimits.MAX_MUTATIONS_PER_WRITE);
-    RowLimits.checkLimit(
-        "the size of the write in bytes",
+    shards = parts.stream().map(part -> part.request().getShard()).toList();
+    stalledShards = table.client().getStalledShards();
+    long mutationCount = parts.stream().mapToLong(part -> part.indexes().size()).sum();
+    long byteCount =
         parts.stream()
             .flatMap(part -> part.request().getMutationsList().stream())
             .mapToLong(RowMutation::getSerializedSize)
-            .sum(),
-        RowLimits.MAX_WRITE_BYTES);
+            .sum();
+    RowLimits.checkLimit(
+        "the number of mutations in the write", mutationCount, RowLimits.MAX_MUTATIONS_PER_WRITE);
+    RowLimits.checkLimit("the size of the write in bytes", byteCount, RowLimits.MAX_WRITE_BYTES);
+    weight = TransactionWindow.computeWeight(mutationCount, byteCount);
     long startMillis = scheduler.getCurrentTimeMillis();
     parts.forEach(part -> part.request().setTransactionStartMillis(startMillis));
   }
@@ -91,16 +99,8 @@ final class TransactionCommit {
   }
 
   private void startAttempt(CompletableFuture<WriteResult> result) {
-    // An attempt that started shortly before the deadline would end with an unknown outcome.
-    Duration maxWait = getRemainingTime().dividedBy(2);
     Futures.onCompletion(
-        table
-            .client()
-            .getTransactionWindow()
-            .acquirePermit(sequence, maxWait)
-            .thenCompose(permit ->
-                TableContext.startOperation(this::runAttempt)
-                    .whenComplete((_, _) -> permit.release(isOverloaded))),
+        admitAttempt(),
         (outcome, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
@@ -109,6 +109,31 @@ final class TransactionCommit {
           } else {
             scheduleAttempt(result);
           }
+        });
+  }
+
+  /** Runs an attempt once no shard is stalled and the window has room, or as a probe. */
+  private CompletableFuture<Optional<WriteResult>> admitAttempt() {
+    Optional<Integer> stalledShard = stalledShards.findStalledShard(shards);
+    if (stalledShard.isPresent()) {
+      return stalledShards
+          .awaitRelease(stalledShard.get(), getRemainingTime())
+          .thenCompose(
+              release -> release == StalledShards.Release.PROBE ? runAttempt() : admitAttempt());
+    }
+    // An attempt that started shortly before the deadline would end with an unknown outcome.
+    Duration maxWait = getRemainingTime().dividedBy(2);
+    return table
+        .client()
+        .getTransactionWindow()
+        .acquirePermit(sequence, weight, maxWait)
+        .thenCompose(permit -> {
+          if (stalledShards.findStalledShard(shards).isPresent()) {
+            permit.cancel();
+            return admitAttempt();
+          }
+          return TableContext.startOperation(this::runAttempt)
+              .whenComplete((_, _) -> permit.release(isOverloaded));
         });
   }
 
@@ -180,8 +205,10 @@ final class TransactionCommit {
               PrepareStep.newBuilder()
                   .setPrimaryShard(primary.request().getShard())
                   .setCommitId(commitId));
-      return TableContext.startOperation(
-              () -> RowWriter.sendWrite(part.table(), part.request(), getRemainingTime()))
+      return TableContext.startOperation(() ->
+              stalledShards.observeStep(
+                  part.request().getShard(),
+                  RowWriter.sendWrite(part.table(), part.request(), getRemainingTime())))
           .exceptionally(cause -> {
             FdRepairException failure = FdRepairException.from(cause);
             throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
@@ -223,10 +250,9 @@ final class TransactionCommit {
       CommitStep.Builder commit = CommitStep.newBuilder().addAllPreparedShards(preparedShards);
       Optional.ofNullable(operationIdsByTableId.get(table.getTableId()))
           .ifPresent(commit::setOperationId);
-      return RowWriter.sendWithId(
-              table,
-              primary.request().setId(commitId).setCommit(commit).build(),
-              getRemainingTime())
+      WriteRequest request = primary.request().setId(commitId).setCommit(commit).build();
+      return stalledShards
+          .observeStep(request.getShard(), RowWriter.sendWithId(table, request, getRemainingTime()))
           .thenApply(response -> {
             commitResponse = response;
             return REPEATABLE_STATUSES.contains(response.getStatus())
@@ -241,16 +267,40 @@ final class TransactionCommit {
     /** Releases the locks if the transaction has certainly not committed. */
     CompletableFuture<Optional<WriteResult>> endAttempt(
         Optional<WriteResult> outcome, @Nullable Throwable cause) {
+      if (cause != null && FdRepairException.from(cause).getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        fenceCommit();
+        return CompletableFuture.failedFuture(cause);
+      }
       session.endWrite(commitId, commitResponse);
       if (cause != null) {
-        if (FdRepairException.from(cause).getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-          var _ = abortParts();
-        }
+        var _ = abortParts();
         return CompletableFuture.failedFuture(cause);
       }
       return outcome.filter(WriteResult::isApplied).isPresent()
           ? CompletableFuture.completedFuture(outcome)
           : abortParts().handle((_, _) -> outcome);
+    }
+
+    /**
+     * Repeats the commit step in a form that cannot apply. The primary answers with the outcome of
+     * an earlier copy, or records a conflict and so refuses every later one.
+     */
+    private void fenceCommit() {
+      WriteRequest fence =
+          WriteRequest.newBuilder()
+              .setShard(primary.request().getShard())
+              .setTableId(table.getTableId())
+              .setId(commitId.toBuilder().setRetry(true))
+              .setCommit(CommitStep.newBuilder().setOperationId(INVALID_OPERATION_ID))
+              .build();
+      Futures.onCompletion(
+          RowWriter.sendWithId(table, fence, ABORT_TIMEOUT),
+          (response, failure) -> {
+            session.endWrite(commitId, failure == null ? response : commitResponse);
+            if (failure == null && response.getStatus() == Status.CONFLICT) {
+              var _ = abortParts();
+            }
+          });
     }
 
     private CompletableFuture<?> abortParts() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the attempts of transactions that one client has in flight, like a congestion window. The
- * others wait in the client, where they cost the cluster nothing, and start oldest first.
- * Thread-safe.
+ * others wait in the client, where they cost the cluster nothing, and start oldest first. A small
+ * transaction has the weight 1. Thread-safe.
  */
 final class TransactionWindow {
   private static final int MIN_SIZE = 8;
@@ -26,9 +26,12 @@ final class TransactionWindow {
   /** A full window grows by this share in each round trip. */
   private static final double INCREASE_PER_ATTEMPT = 1.0 / 16;
 
-  private static final int MAX_WAITING_COUNT = 4 * RowLimits.MAX_PENDING_WRITES;
+  static final int MAX_WAITING_COUNT = 4 * RowLimits.MAX_PENDING_WRITES;
 
-  /** After this time an attempt no longer counts, so an unavailable shard blocks no other. */
+  private static final int MUTATIONS_PER_WEIGHT = 128;
+  private static final int BYTES_PER_WEIGHT = 64 << 10;
+
+  /** After this time an attempt no longer counts, as if it waits for a stalled shard. */
   private static final Duration MAX_PERMIT_DURATION = Duration.ofSeconds(2);
 
   private final Scheduler scheduler;
@@ -36,21 +39,31 @@ final class TransactionWindow {
   private final NavigableMap<Long, Permit> waitingPermits = new TreeMap<>();
   private final Set<Permit> grantedPermits = new HashSet<>();
   private double size = INITIAL_SIZE;
+  private long grantedWeight;
   private long decreaseCount;
   private boolean isGranting;
 
   /** The right to run one attempt. */
   final class Permit {
     private final CompletableFuture<Permit> grant = new CompletableFuture<>();
+    private final long weight;
     private Scheduler.Timer timer = () -> {};
     private long decreaseCountAtGrant;
+
+    private Permit(long weight) {
+      this.weight = weight;
+    }
+
+    /** Returns the permit of an attempt that has not started. */
+    void cancel() {
+      removePermit(this);
+    }
 
     /** {@code isOverloaded} says whether a shard has refused the attempt for its load. */
     void release(boolean isOverloaded) {
       synchronized (TransactionWindow.this) {
-        timer.cancel();
         if (!isOverloaded) {
-          size += grantedPermits.size() >= size / 2 ? INCREASE_PER_ATTEMPT : 0;
+          size += grantedWeight >= size / 2 ? INCREASE_PER_ATTEMPT * weight : 0;
         } else if (decreaseCountAtGrant == decreaseCount) {
           // The attempts that were in flight together report the same overload.
           decreaseCount++;
@@ -65,16 +78,20 @@ final class TransactionWindow {
     this.scheduler = scheduler;
   }
 
+  static long computeWeight(long mutationCount, long byteCount) {
+    return 1 + mutationCount / MUTATIONS_PER_WEIGHT + byteCount / BYTES_PER_WEIGHT;
+  }
+
   /** Returns the argument of {@link #acquirePermit} for all attempts of a new transaction. */
   long allocateSequence() {
     return transactionCount.getAndIncrement();
   }
 
   /** Fails with OVERLOADED after {@code timeout}, or at once if too many transactions wait. */
-  CompletableFuture<Permit> acquirePermit(long sequence, Duration timeout) {
-    var permit = new Permit();
+  CompletableFuture<Permit> acquirePermit(long sequence, long weight, Duration timeout) {
+    var permit = new Permit(weight);
     synchronized (this) {
-      if (waitingPermits.isEmpty() && grantedPermits.size() < size) {
+      if (waitingPermits.isEmpty() && grantedWeight < size) {
         addPermit(permit);
         return CompletableFuture.completedFuture(permit);
       }
@@ -108,13 +125,15 @@ final class TransactionWindow {
     permit.timer.cancel();
     permit.decreaseCountAtGrant = decreaseCount;
     grantedPermits.add(permit);
+    grantedWeight += permit.weight;
     permit.timer = scheduler.schedule(MAX_PERMIT_DURATION, () -> removePermit(permit));
   }
 
   /** Only one caller grants permits, because attempts that fail at once would otherwise recurse. */
   private void removePermit(Permit permit) {
     synchronized (this) {
-      grantedPermits.remove(permit);
+      permit.timer.cancel();
+      grantedWeight -= grantedPermits.remove(permit) ? permit.weight : 0;
       if (isGranting) {
         return;
       }
@@ -126,7 +145,7 @@ final class TransactionWindow {
   }
 
   private synchronized @Nullable Permit pollPermit() {
-    if (waitingPermits.isEmpty() || grantedPermits.size() >= size) {
+    if (waitingPermits.isEmpty() || grantedWeight >= size) {
       isGranting = false;
       return null;
     }

@@ -13,6 +13,10 @@ public enum MemoryPool {
   SQL("SQL sessions", 0.05, 0.25),
   /** Memtables and Raft logs. Replicated entries are never refused; new writes are. */
   REPLICATION("memtables and Raft logs", 0.15, 0.25),
+  /** The prepared parts of transactions, on all replicas. Leaders refuse new ones. */
+  TRANSACTIONS("prepared transactions", 0.05, 0.10),
+  /** The segments and deltas that only the cuts of long reads retain. New cuts are refused. */
+  CUTS("retained cuts", 0.05, 0.15),
   LOADS("loads", 0.05, 0.40),
   /** The buffers of compactions, which wait for their turn. */
   COMPACTION("compactions", 0.04, 0.10),

@@ -65,7 +65,6 @@ final class RowService {
         request ->
             replicas
                 .apply(request.getShard())
-                .getTransactionFinisher()
                 .abortParts(request.getCommitId())
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(

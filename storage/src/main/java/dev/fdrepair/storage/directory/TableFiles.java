@@ -34,6 +34,10 @@ import java.util.regex.Pattern;
 public final class TableFiles {
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}\\.[a-z]+");
   private static final int MAX_OVERFLOW_BUILDER_COUNT = 25;
+  private static final double MAX_MERGE_HEAP_SHARE = 0.25;
+
+  /** A smaller result may exceed that share by half, because each file takes a mapping. */
+  private static final int MIN_FILE_BYTES = 64 << 10;
 
   private final Environment environment;
   private final Path directory;
@@ -192,6 +196,23 @@ public final class TableFiles {
             MAX_OVERFLOW_BUILDER_COUNT * limits.otherSegments().maxHeapBytes() - byteCount,
             getScheduler())) {
       return inFile.get();
+    }
+    T result = inMemory.get();
+    memory.addOwner(result, inMemoryByteCount.getAsLong());
+    return result;
+  }
+
+  /**
+   * Like {@link #storeTemporarily}, for a result that belongs in memory. Cuts and cursors can
+   * retain any number of those, so all of the node's together take a share of the heap's size.
+   */
+  public <T> T storeSmallResult(
+      long byteCount, Supplier<T> inMemory, LongSupplier inMemoryByteCount, Supplier<T> inFile) {
+    OverflowMemory memory = reclaimer.getMergeMemory();
+    double share = MAX_MERGE_HEAP_SHARE * (byteCount < MIN_FILE_BYTES ? 1.5 : 1);
+    long maxBytes = (long) (share * getMemory().getHeapBytes());
+    if (!memory.tryReclaimMemory(maxBytes - byteCount, getScheduler())) {
+      return storeTemporarily(byteCount, inMemory, inMemoryByteCount, inFile);
     }
     T result = inMemory.get();
     memory.addOwner(result, inMemoryByteCount.getAsLong());

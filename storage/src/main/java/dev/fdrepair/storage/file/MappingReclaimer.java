@@ -23,6 +23,7 @@ public final class MappingReclaimer {
   private long epoch;
 
   private final OverflowMemory overflowMemory = new OverflowMemory();
+  private final OverflowMemory mergeMemory = new OverflowMemory();
 
   /** Keeps files mapped until it is closed, on any thread. */
   public final class Lease implements AutoCloseable {
@@ -40,6 +41,12 @@ public final class MappingReclaimer {
     }
   }
 
+  /** Returns the count of the small results of merges. */
+  public OverflowMemory getMergeMemory() {
+    return mergeMemory;
+  }
+
+  /** Returns the count of the results that a nearly full disk has kept in memory. */
   public OverflowMemory getOverflowMemory() {
     return overflowMemory;
   }

@@ -1,17 +1,22 @@
 package dev.fdrepair.storage.file;
 
-import dev.fdrepair.core.env.Scheduler;
-import java.util.Map;
-import java.util.WeakHashMap;
+import static java.util.Objects.requireNonNullElse;
 
-/**
- * Counts a node's native memory that replaces temporary files on a nearly full disk. Thread-safe.
- */
+import dev.fdrepair.core.env.Scheduler;
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts native memory that a node uses in place of temporary files. Thread-safe. */
 public final class OverflowMemory {
   /** The interval between requested collections is this multiple of the last one's duration. */
   private static final int COLLECTION_INTERVAL_FACTOR = 50;
 
-  private final Map<Object, Long> bytesByOwner = new WeakHashMap<>();
+  private final Map<Reference<?>, Long> bytesByOwner = new HashMap<>();
+  private final ReferenceQueue<Object> freedOwners = new ReferenceQueue<>();
+  private long totalBytes;
   private long collectionEndNanos;
   private long collectionDurationNanos;
 
@@ -27,6 +32,11 @@ public final class OverflowMemory {
                 >= COLLECTION_INTERVAL_FACTOR * collectionDurationNanos;
     if (mayCollect && getByteCount() > maxBytes) {
       System.gc();
+      // Another thread fills the queue, and may not have run yet.
+      bytesByOwner.keySet().stream()
+          .filter(owner -> owner.refersTo(null))
+          .toList()
+          .forEach(this::removeOwner);
       collectionEndNanos = scheduler.getNanoTime();
       collectionDurationNanos = collectionEndNanos - startNanos;
     }
@@ -34,11 +44,19 @@ public final class OverflowMemory {
   }
 
   private long getByteCount() {
-    return bytesByOwner.values().stream().mapToLong(Long::longValue).sum();
+    for (Reference<?> owner = freedOwners.poll(); owner != null; owner = freedOwners.poll()) {
+      removeOwner(owner);
+    }
+    return totalBytes;
+  }
+
+  private void removeOwner(Reference<?> owner) {
+    totalBytes -= requireNonNullElse(bytesByOwner.remove(owner), 0L);
   }
 
   /** Counts {@code byteCount} until the garbage collector frees {@code owner}. */
   public synchronized void addOwner(Object owner, long byteCount) {
-    bytesByOwner.put(owner, byteCount);
+    bytesByOwner.put(new WeakReference<>(owner, freedOwners), byteCount);
+    totalBytes += byteCount;
   }
 }

@@ -156,13 +156,12 @@ final class LayerMerger {
                 .<Supplier<SectionReader>>map(
                     section -> InMemorySection.copyOf(section)::openReader)
                 .toList();
-    if (inMemoryCapacity.addAndGet(-byteCount) >= 0) {
-      return inMemory.get();
-    }
+    Supplier<List<Supplier<SectionReader>>> inFile = () -> writeSections(kind, sections);
     List<Supplier<SectionReader>> stored =
-        files.storeTemporarily(
-            byteCount, inMemory, () -> byteCount, () -> writeSections(kind, sections));
-    // Overflow memory counts for as long as this list is reachable.
+        inMemoryCapacity.addAndGet(-byteCount) >= 0
+            ? files.storeSmallResult(byteCount, inMemory, () -> byteCount, inFile)
+            : files.storeTemporarily(byteCount, inMemory, () -> byteCount, inFile);
+    // The memory counts for as long as this list is reachable.
     return IntStream.range(0, stored.size())
         .<Supplier<SectionReader>>mapToObj(index -> () -> stored.get(index).get())
         .toList();
@@ -289,15 +288,12 @@ final class LayerMerger {
     long capacity = inMemoryCapacity.addAndGet(-builder.estimateHeapBytes());
     Supplier<BaseSegment> inMemory =
         () -> new BaseSegment(files, "", builder.buildInMemory(Compression.NONE));
+    Supplier<BaseSegment> inFile =
+        () -> BaseSegment.writeTemporarily(files, createTemporaryName(FileKind.SEGMENT), builder);
+    long byteCount = builder.estimateHeapBytes();
     return capacity >= 0 && !builder.isFull()
-        ? inMemory.get()
-        : files.storeTemporarily(
-            builder.estimateHeapBytes(),
-            inMemory,
-            builder::getEncodedByteCount,
-            () ->
-                BaseSegment.writeTemporarily(
-                    files, createTemporaryName(FileKind.SEGMENT), builder));
+        ? files.storeSmallResult(byteCount, inMemory, builder::getEncodedByteCount, inFile)
+        : files.storeTemporarily(byteCount, inMemory, builder::getEncodedByteCount, inFile);
   }
 
   private String createTemporaryName(FileKind kind) {

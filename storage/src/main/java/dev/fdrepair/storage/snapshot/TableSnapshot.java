@@ -100,6 +100,15 @@ public final class TableSnapshot {
   }
 
   /**
+   * Returns the same rows without the overlays and their heap. It merges like {@link #getBatches}.
+   */
+  public TableSnapshot withoutOverlays() {
+    SegmentList merged = rows.get();
+    return new TableSnapshot(
+        files, new LayerStack(merged, List.of(), layers.repairs()), Suppliers.ofInstance(merged));
+  }
+
+  /**
    * Verifies the blocks of this store that any thread has read outside a {@link ReadScope}, since
    * the previous call. Throws a {@code CorruptFileException} if one is damaged.
    */

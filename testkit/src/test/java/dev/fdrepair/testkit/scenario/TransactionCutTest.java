@@ -14,7 +14,10 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -97,6 +100,59 @@ class TransactionCutTest {
                 failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ABORTED));
         assertThat(Iterators.size(version.scanChanges(cursor))).isEqualTo(50);
       }
+    }
+  }
+
+  @Test
+  void mergedCutsKeepTheirRowsAndReleaseTheirHeap() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      Table table = createTable(fixture);
+      Key key = Key.of("1");
+      table.put(key, Map.of("city", "x".repeat(900_000)));
+      int leader =
+          fixture.client.getControllerClient().getRouter().getPresumedLeader(table.getShard(key));
+      MemoryBudget budget = fixture.cluster.getProcess(leader).getEnvironment().memory();
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      long baselineBytes = budget.getReservedBytes(MemoryPool.REPLICATION);
+      try (TableView version = table.pinVersion();
+          TableView cut = version.openCut(Filter.ALL)) {
+        table.put(key, Map.of("zip", "later"));
+
+        assertThat(budget.getReservedBytes(MemoryPool.REPLICATION) - baselineBytes)
+            .isGreaterThan(900_000);
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(budget.getReservedBytes(MemoryPool.REPLICATION) - baselineBytes)
+            .isLessThan(100_000);
+        assertThat(cut.get(key).orElseThrow().getText("zip")).isEqualTo("zip0");
+        assertThat(cut.count(Filter.equalTo("zip", "zip0"))).isEqualTo(5);
+      }
+    }
+  }
+
+  @Test
+  void furtherCutsAreRefusedWhileTheirPoolIsFull() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      TableView version = createTable(fixture).pinVersion();
+      Table table = fixture.client.openTable(TABLE);
+      List<TableView> cuts = new ArrayList<>();
+      for (int index = 0; index < 32; index++) {
+        cuts.add(version.openCut(Filter.ALL));
+        table.put(Key.of("1"), Map.of("city", "later" + index));
+      }
+      fixture.simulation.runFor(Duration.ofSeconds(3));
+      for (int node = 0; node < 3; node++) {
+        MemoryBudget budget = fixture.cluster.getProcess(node).getEnvironment().memory();
+        budget
+            .openAccount(MemoryPool.CUTS)
+            .forceReserveBytes(budget.getLimitBytes(MemoryPool.CUTS));
+      }
+
+      assertThatThrownBy(() -> version.openCut(Filter.ALL))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      assertThat(cuts.getFirst().count(Filter.equalTo("city", "earlier"))).isEqualTo(50);
+      cuts.forEach(TableView::close);
+      assertThat(version.openCut(Filter.ALL).count(Filter.equalTo("city", "earlier")))
+          .isEqualTo(49);
     }
   }
 

@@ -36,6 +36,9 @@ public record RequestMemory(MemoryBudget budget) {
   /** Likewise for one mutation. */
   private static final long MUTATION_BYTES = 300;
 
+  /** The message and the lock of one prepared mutation. */
+  private static final long PREPARED_MUTATION_BYTES = 400;
+
   /** A page and the buffers in which it is encoded. */
   private static final long PAGE_BYTES = 2 << 20;
 
@@ -43,6 +46,14 @@ public record RequestMemory(MemoryBudget budget) {
     return REQUEST_OVERHEAD_BYTES
         + REQUEST_COPY_COUNT * request.getSerializedSize()
         + FILTER_VALUE_BYTES * countFilterValues(request);
+  }
+
+  /** Returns the heap that each replica needs while {@code write} is prepared. */
+  static long estimatePreparedBytes(WriteRequest write) {
+    return REQUEST_OVERHEAD_BYTES
+        + 2L * write.getSerializedSize()
+        + PREPARED_MUTATION_BYTES * write.getMutationsCount()
+        + FILTER_VALUE_BYTES * countFilterValues(write);
   }
 
   private static long estimateMutationBytes(WriteRequest write) {

@@ -1,7 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -9,6 +8,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.file.FileCache;
 import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.file.ReadScope;
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows that a replica had directly before a write, for the readers whose cut precedes it. A cut
  * costs nothing until a transaction follows it or, if it is repeatable, any write. It is not
- * replicated, and lasts until its readers have released it or their leases have ended. Thread-safe.
+ * replicated, and lasts until its readers have released it or their leases have ended.
+ *
+ * <p>A cut first shares the table's memtables. If it lasts, or if those take too much heap, it
+ * merges them into native memory or temporary files. Thread-safe.
  */
 final class RetainedCuts {
   /** The id of the readers that release nothing, and of a follower's unknown readers. */
@@ -38,6 +42,7 @@ final class RetainedCuts {
 
   private final Scheduler scheduler;
   private final MappingReclaimer mappings;
+  private final CutMemory memory;
   private final Map<CutKey, Cut> cuts = new LinkedHashMap<>();
 
   /** The cuts of each reader, from the least to the most recently renewed. */
@@ -70,16 +75,34 @@ final class RetainedCuts {
 
     boolean hasOwnPin;
 
+    Runnable memoryRelease = () -> {};
+
+    void replaceRows(Rows newRows, FileCache.Pin newPin, Runnable newMemoryRelease) {
+      removeRows();
+      rows = newRows;
+      pin = newPin;
+      memoryRelease = newMemoryRelease;
+    }
+
+    void removeRows() {
+      pin.close();
+      memoryRelease.run();
+      memoryRelease = () -> {};
+      rows = null;
+    }
+
     void close() {
       expiryTimersByReaderId.values().forEach(Scheduler.Timer::cancel);
-      pin.close();
-      rows = null;
+      removeRows();
     }
   }
 
-  RetainedCuts(Scheduler scheduler, MappingReclaimer mappings) {
+  private record PinnedRows(Rows rows, FileCache.Pin pin) {}
+
+  RetainedCuts(Scheduler scheduler, MappingReclaimer mappings, MemoryBudget budget) {
     this.scheduler = scheduler;
     this.mappings = mappings;
+    this.memory = new CutMemory(budget);
   }
 
   synchronized boolean hasCut(CutKey key) {
@@ -98,7 +121,9 @@ final class RetainedCuts {
   /** Starts or extends a reader's lease of a cut. Returns false if there are too many cuts. */
   @CanIgnoreReturnValue
   synchronized boolean renewCut(CutKey key, long readerId) {
-    if (readerId != ANONYMOUS_READER_ID && !cuts.containsKey(key) && cuts.size() >= MAX_CUT_COUNT) {
+    if (readerId != ANONYMOUS_READER_ID
+        && !cuts.containsKey(key)
+        && (cuts.size() >= MAX_CUT_COUNT || memory.isExhausted())) {
       return false;
     }
     Scheduler.Timer previousTimer =
@@ -131,19 +156,27 @@ final class RetainedCuts {
    * cut's rows, so it is done only for a long read.
    */
   synchronized void pinCut(CutKey key) {
-    Cut cut = cuts.get(key);
-    Rows rows = cut == null || cut.hasOwnPin ? null : cut.rows;
-    if (cut != null && rows != null) {
+    Optional.ofNullable(cuts.get(key)).ifPresent(this::mergeCut);
+  }
+
+  private void mergeCut(Cut cut) {
+    Rows rows = cut.rows;
+    if (rows != null && !cut.hasOwnPin) {
       cut.hasOwnPin = true;
       MappingReclaimer.Lease lease = mappings.openLease();
       Futures.onCompletion(
-          scheduler.startBackgroundTask(
-              "pin-cut", () -> ReadScope.readVerified(rows.snapshot()::pinFiles)),
-          (pin, failure) -> {
-            replacePin(cut, rows, failure == null ? pin : null);
+          scheduler.startBackgroundTask("pin-cut", () -> pinRows(rows)),
+          (pinned, failure) -> {
+            finishMerge(cut, rows, failure == null ? pinned : null);
             lease.close();
           });
     }
+  }
+
+  private static PinnedRows pinRows(Rows rows) {
+    TableSnapshot merged = ReadScope.readVerified(rows.snapshot()::withoutOverlays);
+    return new PinnedRows(
+        new Rows(merged, rows.version(), rows.multiRowWriteCount()), merged.pinFiles());
   }
 
   /**
@@ -163,16 +196,24 @@ final class RetainedCuts {
 
   private void captureRows(CutKey key, ShardTable table) {
     Cut cut = cuts.get(key);
-    if (cut != null) {
-      cut.pin.close();
-      cut.pin = mappings.openLease()::close;
-      cut.hasOwnPin = false;
-      cut.rows =
-          new Rows(
-              table.store().openLive(),
-              table.store().getVersion(),
-              table.multiRowWriteCount().get());
+    if (cut == null) {
+      return;
     }
+    TableStore store = table.store();
+    FileCache.Pin lease = mappings.openLease()::close;
+    cut.replaceRows(
+        new Rows(store.openLive(), store.getVersion(), table.multiRowWriteCount().get()),
+        lease,
+        memory.chargeMemtables(key.tableId(), store.getMemtableBytes()));
+    cut.hasOwnPin = false;
+    if (memory.needsMerge()) {
+      List.copyOf(cuts.values()).forEach(this::mergeCut);
+    }
+  }
+
+  /** Notes that the table's later cuts have other memtables. */
+  synchronized void recordCompaction(long tableId) {
+    memory.recordCompaction(tableId);
   }
 
   /** Returns the rows of a cut that a write has followed, if this replica has them. */
@@ -196,13 +237,16 @@ final class RetainedCuts {
 
   @SuppressWarnings(
       "ReferenceEquality") // A later capture may have equal rows, but has its own pin.
-  private synchronized void replacePin(Cut cut, Rows rows, FileCache.@Nullable Pin pin) {
-    if (cut.rows == rows) {
-      cut.pin.close();
-      cut.pin = requireNonNullElse(pin, () -> {});
-      cut.rows = pin == null ? null : rows;
-    } else if (pin != null) {
-      pin.close();
+  private synchronized void finishMerge(Cut cut, Rows rows, @Nullable PinnedRows pinned) {
+    if (cut.rows != rows) {
+      Optional.ofNullable(pinned).ifPresent(unused -> unused.pin().close());
+    } else if (pinned == null) {
+      cut.removeRows();
+    } else {
+      cut.replaceRows(
+          pinned.rows(),
+          pinned.pin(),
+          memory.chargeSegments(pinned.rows().snapshot().getSegments()));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.PositionRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.wire.RowLimits;
@@ -96,7 +97,7 @@ public final class ShardReplica {
     this.decisions = decisions;
     this.views = new ViewReader(group.getId().value(), stateMachine);
     this.holds = new TransactionHolds(scheduler);
-    this.admission = new TransactionAdmission(scheduler::getNanoTime);
+    this.admission = new TransactionAdmission(scheduler::getNanoTime, stateMachine.getMemory());
     this.blockedRequests = new BlockedRequests(scheduler);
     this.logSpace = new LogSpace(group);
     this.finisher = new TransactionFinisher(scheduler, controller, this);
@@ -323,7 +324,10 @@ public final class ShardReplica {
       return CompletableFuture.completedFuture(HELD);
     }
     if (request.hasPrepare()) {
-      return switch (admission.admitPart(request)) {
+      boolean isPrepared =
+          request.getId().getRetry()
+              && !getTransactions().listParts(request.getPrepare().getCommitId()).isEmpty();
+      return switch (admission.admitPart(request, isPrepared)) {
         case TransactionAdmission.Permit permit -> preparePart(request, timeMillis, permit);
         case TransactionAdmission.Refusal refusal ->
             CompletableFuture.completedFuture(
@@ -337,12 +341,18 @@ public final class ShardReplica {
         : response;
   }
 
+  /** Discards the parts of a transaction whose client knows that it cannot commit. */
+  public CompletableFuture<?> abortParts(WriteId commitId) {
+    return admission.awaitSteps(commitId).thenCompose(_ -> finisher.abortParts(commitId));
+  }
+
   /** Releases {@code permit} once the step has failed or its part has been finished. */
   private CompletableFuture<WriteResponse> preparePart(
       WriteRequest request, long timeMillis, TransactionAdmission.Permit permit) {
     return CompletableFuture.completedFuture(request)
         .thenCompose(_ -> executeWrite(request, timeMillis))
         .whenComplete((_, _) -> {
+          permit.endStep();
           List<ShardTransactions.Part> parts =
               getTransactions().listParts(request.getPrepare().getCommitId());
           if (parts.isEmpty()) {
@@ -404,7 +414,9 @@ public final class ShardReplica {
   private CompletableFuture<CommandResult> repeatCommand(
       ShardCommand.Builder command, List<String> files, CommandResult.Blocked blocked) {
     Supplier<CompletableFuture<CommandResult>> repetition =
-        () -> awaitRelease(blocked.release()).thenCompose(_ -> proposeCommand(command, files));
+        () ->
+            awaitRelease(blocked.release(), LOCK_TIMEOUT)
+                .thenCompose(_ -> proposeCommand(command, files));
     if (!command.hasOperation()) {
       return repetition.get();
     }
@@ -420,9 +432,9 @@ public final class ShardReplica {
   }
 
   /** Fails with UNAVAILABLE, because the waiting request has not been executed. */
-  private CompletableFuture<?> awaitRelease(Blocker blocker) {
+  private CompletableFuture<?> awaitRelease(Blocker blocker, Duration timeout) {
     return blockedRequests
-        .awaitRelease(blocker, LOCK_TIMEOUT)
+        .awaitRelease(blocker, timeout)
         .thenAccept(isReleased -> {
           if (!isReleased) {
             throw new FdRepairException(
@@ -504,8 +516,10 @@ public final class ShardReplica {
     if (locks.isEmpty()) {
       return CompletableFuture.completedFuture(read.reader().apply(table));
     }
+    // The retry of a table's read would wait for newer parts too, and so might never succeed.
+    Duration timeout = read.keys() == null ? TransactionFinisher.MAX_PART_LIFETIME : LOCK_TIMEOUT;
     // A part that is prepared later had not committed when the read arrived.
-    return awaitRelease(locks.get())
+    return awaitRelease(locks.get(), timeout)
         .thenCompose(_ ->
             readAfterBarrier(
                 new Read<>(read.view(), List.of(), read.reader()), undecidedOperationId));

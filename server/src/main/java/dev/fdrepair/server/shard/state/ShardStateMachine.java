@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.raft.Checkpoint;
@@ -51,6 +52,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
           (int) Math.max(1, Runtime.getRuntime().maxMemory() / (100 << 20)), /* fair= */ true);
 
   private final MemoryAccount memtableMemory;
+  private final MemoryAccount transactionMemory;
   private final Environment environment;
   private final MappingReclaimer mappings;
   private final long rowHashSecret;
@@ -76,12 +78,13 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
       Runnable closeListener) {
     this.environment = environment;
     this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
+    this.transactionMemory = environment.memory().openAccount(MemoryPool.TRANSACTIONS);
     this.mappings = mappings;
     this.rowHashSecret = rowHashSecret;
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
-    this.cuts = new RetainedCuts(environment.scheduler(), mappings);
+    this.cuts = new RetainedCuts(environment.scheduler(), mappings, environment.memory());
     this.state = new ShardState(this::openTable, ShardState.EMPTY_MANIFEST);
   }
 
@@ -96,6 +99,10 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
    */
   void setPendingWorkListener(Runnable listener) {
     pendingWorkListener = listener;
+  }
+
+  MemoryBudget getMemory() {
+    return environment.memory();
   }
 
   RetainedCuts getCuts() {
@@ -241,6 +248,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     cuts.removeAllCuts();
     closeListener.run();
     memtableMemory.close();
+    transactionMemory.close();
     state.close();
   }
 
@@ -264,6 +272,9 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
             cuts.recordWrite(tableId, position, table);
           });
     }
+    if (command.getCompaction().getBeginPosition() != 0) {
+      cuts.recordCompaction(command.getCompaction().getTableId());
+    }
     WriteRequest write = command.getWrite().getRequest();
     if (command.hasWrite() && !write.hasPrepare() && !write.hasCommit()) {
       state
@@ -274,6 +285,10 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   private void observeState() {
     clock.observeTime(state.getLatestTime());
+    long preparedBytes = state.getTransactions().getHeapBytes();
+    if (preparedBytes != transactionMemory.getReservedBytes()) {
+      transactionMemory.forceResizeTo(preparedBytes);
+    }
     if (!state.getTransactions().isEmpty() || !state.getAnnouncements().isEmpty()) {
       pendingWorkListener.run();
     }

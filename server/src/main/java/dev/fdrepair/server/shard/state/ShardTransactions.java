@@ -49,6 +49,7 @@ final class ShardTransactions {
   private final Map<Long, NavigableMap<Long, Part>> partsByTableIdAndSequence = new HashMap<>();
   private long nextSequence;
   private long preparedBytes;
+  private long heapBytes;
 
   /** Spares point reads and writes the lock of this object. */
   private volatile boolean isEmpty = true;
@@ -87,6 +88,11 @@ final class ShardTransactions {
 
   boolean isEmpty() {
     return isEmpty;
+  }
+
+  /** Returns the estimated heap of the prepared parts. */
+  synchronized long getHeapBytes() {
+    return heapBytes;
   }
 
   synchronized boolean hasCapacityFor(WriteRequest request) {
@@ -159,6 +165,7 @@ final class ShardTransactions {
     partsByTransaction.put(TransactionKey.of(request.getPrepare().getCommitId()), part);
     part.rows().forEach(row -> partsByRow.put(row, part));
     preparedBytes += request.getSerializedSize();
+    heapBytes += RequestMemory.estimatePreparedBytes(request);
     isEmpty = false;
   }
 
@@ -181,6 +188,7 @@ final class ShardTransactions {
             });
         part.rows().forEach(partsByRow::remove);
         preparedBytes -= part.getRequest().getSerializedSize();
+        heapBytes -= RequestMemory.estimatePreparedBytes(part.getRequest());
       }
       isEmpty = partsByTransaction.isEmpty() && commitRecords.isEmpty();
     }

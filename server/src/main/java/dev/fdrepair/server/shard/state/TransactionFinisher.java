@@ -42,6 +42,9 @@ public final class TransactionFinisher {
   /** A transaction that is open at two successive checks is overdue. */
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** Within this time, the parts of a client that has failed are finished. */
+  static final Duration MAX_PART_LIFETIME = CHECK_INTERVAL.multipliedBy(3);
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long the response to a commit waits for the prepared shards. */
@@ -82,9 +85,9 @@ public final class TransactionFinisher {
                 .orElse(0L));
   }
 
-  /** Discards the parts of a transaction whose client knows that it cannot commit. */
-  public CompletableFuture<TransactionOutcome> abortParts(WriteId commitId) {
-    // A refused transaction must cost no log entry. A part that is applied later becomes overdue.
+  /** Discards the prepared parts of a transaction that cannot commit. */
+  CompletableFuture<TransactionOutcome> abortParts(WriteId commitId) {
+    // A refused transaction must cost no log entry. A part that arrives later becomes overdue.
     if (replica.getTransactions().listParts(commitId).isEmpty()
         && replica.getGroup().getStatus().isLeader()) {
       return CompletableFuture.completedFuture(TransactionOutcome.getDefaultInstance());

@@ -3,7 +3,7 @@ package dev.fdrepair.server.shard.state;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -12,11 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  */
 final class TransactionHolds {
-  /** Ends the hold of a reader that has failed. */
-  private static final Duration MAX_DURATION = Duration.ofSeconds(1);
-
   private final Scheduler scheduler;
-  private final Set<Hold> holds = ConcurrentHashMap.newKeySet();
+  private final Map<Hold, Long> expiryNanosByHold = new ConcurrentHashMap<>();
 
   /**
    * An operation's step holds only prepare steps, because it waits for prepared transactions to
@@ -28,21 +25,26 @@ final class TransactionHolds {
     this.scheduler = scheduler;
   }
 
+  /**
+   * Starts or extends {@code hold}. It outlasts the parts for which its owner waits on any shard,
+   * and then ends, because the owner may have failed.
+   */
   void addHold(Hold hold) {
-    if (holds.add(hold)) {
-      scheduler.schedule(MAX_DURATION, () -> removeHold(hold));
-    }
+    Duration duration = TransactionFinisher.MAX_PART_LIFETIME;
+    long expiryNanos = scheduler.getNanoTime() + duration.toNanos();
+    expiryNanosByHold.put(hold, expiryNanos);
+    scheduler.schedule(duration, () -> expiryNanosByHold.remove(hold, expiryNanos));
   }
 
   void removeHold(Hold hold) {
-    holds.remove(hold);
+    expiryNanosByHold.remove(hold);
   }
 
   /** A retry may repeat a step that has been executed, so only the log can answer it. */
   boolean isHeld(WriteRequest request) {
     return (request.hasPrepare() || request.hasCommit())
         && !request.getId().getRetry()
-        && holds.stream()
+        && expiryNanosByHold.keySet().stream()
             .anyMatch(hold ->
                 hold.tableId() == request.getTableId()
                     && (hold.holdsCommits() || request.hasPrepare()));
