@@ -262,6 +262,30 @@ class StatementOutcomeProcessTest {
   }
 
   @Test
+  void splitOfItsOwnTableCannotOverwriteALaterWrite() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    List<String> splits = sql.selectRows("SELECT unnest(fdrepair.split_table('jobs'))");
+    other.execute("UPDATE jobs SET state = 100");
+
+    for (String write :
+        List.of(
+            "INSERT INTO jobs SELECT id, state::int + 1 FROM jobs WHERE %s ON CONFLICT (id) DO UPDATE SET state = excluded.state",
+            "UPDATE jobs SET state = (SELECT max(state::int) + 1 FROM jobs WHERE %s) WHERE id = '1'",
+            "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE state = '0' AND %s)")) {
+      splits.forEach(split -> other.assertFailure("0A000", write.formatted(split)));
+    }
+    assertThat(other.selectRows("SELECT state FROM jobs")).containsExactly("100", "100");
+  }
+
+  @Test
+  void valuesOfAnInsertSeeItsWith() throws SQLException {
+    assertThat(
+            sql.selectRows(
+                "INSERT INTO jobs WITH c AS (SELECT count(*) AS n FROM jobs) VALUES (3, (SELECT n FROM c)) RETURNING state"))
+        .containsExactly("2");
+  }
+
+  @Test
   void splitHasTheSameRowsInEachReference() throws SQLException {
     sql.connection().setAutoCommit(false);
     List<String> splits = sql.selectRows("SELECT unnest(fdrepair.split_table('jobs'))");

@@ -65,3 +65,4 @@ SELECT interval '-1 day 2 hours'::text, interval '-14 months'::text, interval '-
 SELECT string_to_array(id, ''), string_to_array(id, NULL), string_to_array(nullif(id, id), ''), ARRAY[id, NULL] @> ARRAY[nullif(id, '1')], ARRAY[nullif(id, '1')] <@ ARRAY[id, NULL] FROM claims
 SELECT state, string_agg(DISTINCT units, ','), array_agg(DISTINCT name), string_agg(DISTINCT 'a', ',') FROM claims GROUP BY state
 SELECT quote_literal(name::"pg_catalog"."text"), quote_literal('a\''b'), quote_literal('{a}'::"pg_catalog"."_text"::text) FROM claims
+SELECT (NULL::text[])[2], ('{1}'::int[])[1], (CASE WHEN true THEN '{a}'::text[] END)[1]

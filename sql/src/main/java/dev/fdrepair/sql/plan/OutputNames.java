@@ -25,6 +25,8 @@ final class OutputNames {
       case Expression.Cast cast ->
           (cast.type().isArray() ? cast.type().getElementType() : cast.type()).getCatalogName();
       case Expression.Call call when call.name().equals("case") -> call.name();
+      case Expression.Call call when call.name().equals("[]") ->
+          deriveName(call.arguments().getFirst());
       default -> UNNAMED;
     };
   }

@@ -11,6 +11,7 @@ import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,6 +147,18 @@ public final class Planner implements AutoCloseable {
         .flatMap(scan -> scan.listReferencedColumns().stream())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Throws if a bound scan reads a split of {@code table}. A write takes its conditions from the
+   * current rows, so it would overwrite what has been written since that split was created.
+   */
+  public void checkNoSplit(Relation table) {
+    if (scans.stream().anyMatch(scan -> scan.isSplit() && scan.getRelation().hasSameTable(table))) {
+      throw SqlException.ofUnsupported(
+          "changing rows by a query of a split of their own table",
+          "put fdrepair.in_split into the WHERE of an UPDATE or a DELETE");
+    }
   }
 
   /** Returns {@code scan}, and the other scans of its table. */

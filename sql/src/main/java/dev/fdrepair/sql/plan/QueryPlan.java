@@ -98,6 +98,13 @@ public final class QueryPlan {
         .toList();
   }
 
+  /** Throws if a subquery of a {@link Planner#planProjection} has older rows of its table. */
+  public void checkNoOlderRows() {
+    if (!getScan().isSplit()) {
+      planner.checkNoSplit(getScan().getRelation());
+    }
+  }
+
   /** Returns a {@link Planner#planProjection} that has these columns after its outputs. */
   public QueryPlan appendColumns(List<Integer> columns, long limit) {
     List<Term> outputs = new ArrayList<>(block.outputs());

@@ -79,7 +79,8 @@ public record InsertStatement(
   public List<Field> describeResult(Session session, Planner planner) {
     OpenTable table = session.openTable(target.name());
     var _ = table.columns().resolveDistinctColumns(columnNames);
-    if (source.body() instanceof QueryTree.Values values) {
+    QueryTree.Values values = findPlainValues();
+    if (values != null) {
       values
           .rows()
           .forEach(row -> {
@@ -96,7 +97,7 @@ public record InsertStatement(
   public int writeRows(
       Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
     checkConflictTarget(table.columns());
-    if (onConflict != null && !(source.body() instanceof QueryTree.Values)) {
+    if (onConflict != null && findPlainValues() == null) {
       retainCut(
           session,
           arguments,
@@ -105,14 +106,15 @@ public record InsertStatement(
           });
     }
     List<NewRow> rows;
-    List<Integer> sourceColumns;
+    List<Integer> sourceColumns = List.of();
     RowChanger updater = findUpdater(session, table);
     try (Planner planner = session.createPlanner(arguments)) {
       rows = evaluateRows(session, planner, table.columns());
-      sourceColumns =
-          updater == null
-              ? List.of()
-              : planner.listReferencedColumns(session.openWriteTarget(table));
+      if (updater != null) {
+        Relation targetRows = session.openWriteTarget(table);
+        planner.checkNoSplit(targetRows);
+        sourceColumns = planner.listReferencedColumns(targetRows);
+      }
     }
     var subqueries = new SubqueryResults();
     Supplier<Planner> rowPlanners =
@@ -132,6 +134,13 @@ public record InsertStatement(
       alternatives.forEach(changes::addChange);
     }
     return session.changeRows(changes);
+  }
+
+  /** Returns the source if it is VALUES without WITH, ORDER BY or LIMIT. */
+  private QueryTree.@Nullable Values findPlainValues() {
+    return source.body() instanceof QueryTree.Values values && source.equals(QueryTree.of(values))
+        ? values
+        : null;
   }
 
   /** Binds the read of the rows that may conflict. */
@@ -182,7 +191,8 @@ public record InsertStatement(
 
   private List<NewRow> evaluateRows(Session session, Planner planner, Columns columns) {
     List<List<@Nullable Value>> values = new ArrayList<>();
-    if (source.body() instanceof QueryTree.Values list && source.equals(QueryTree.of(list))) {
+    QueryTree.Values list = findPlainValues();
+    if (list != null) {
       list.rows().forEach(row -> values.add(planner.evaluateCells(row)));
     } else {
       values.addAll(

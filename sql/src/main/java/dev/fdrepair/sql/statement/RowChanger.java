@@ -74,6 +74,7 @@ record RowChanger(
    */
   List<RowChange> computeChanges(
       QueryPlan plan, List<Integer> otherColumns, @Nullable ReturnedRows returning) {
+    plan.checkNoOlderRows();
     Schema schema = table.columns().getSchema();
     Set<Integer> columnSet = new LinkedHashSet<>(schema.keyColumns());
     columnSet.addAll(plan.listReferencedColumns());
