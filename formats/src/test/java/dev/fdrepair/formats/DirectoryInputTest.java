@@ -71,6 +71,11 @@ class DirectoryInputTest {
   }
 
   @Test
+  void directoryWithoutFilesHasNoPaths() {
+    assertThat(InputFiles.listPaths(directory)).isEmpty();
+  }
+
+  @Test
   void readsPartsThatAreNumberedFromOne() throws IOException {
     List<Path> files = writeFiles("part-00001-of-00002 part-00002-of-00002");
 

@@ -104,7 +104,8 @@ public final class FileOrder {
   private static boolean hasNumbers(List<String> paths, int offset) {
     SetMultimap<Integer, Integer> digitCountsByCodeLength = HashMultimap.create();
     Set<Integer> timestampLengths = new HashSet<>();
-    boolean canBeFractions = BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
+    boolean canBeFractions =
+        !paths.isEmpty() && BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
     for (String path : paths) {
       String digits = readRun(path, offset, DIGIT);
       String code = readRun(path, offset, ALPHANUMERIC);
