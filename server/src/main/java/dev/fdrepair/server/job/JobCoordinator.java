@@ -120,7 +120,8 @@ public final class JobCoordinator {
   /**
    * Returns the nodes without an assigned shard that may still have a part of the retained index.
    * One whose last heartbeat claims a shard is either lost or has just handed it over, so it must
-   * answer a call.
+   * answer a call. So must one that a job has lost, because its heartbeats show only that it can
+   * send.
    */
   private List<Integer> listFollowerNodes(Assignment assignment, JobAttempt attempt) {
     NodeLiveness liveness = attempt.leadership().getLiveness();
@@ -131,7 +132,7 @@ public final class JobCoordinator {
             .filter(node -> !assignment.shardsByNode().containsKey(node.getId()))
             .filter(ShardAssignment::canReadShards)
             .map(node ->
-                ShardAssignment.claimsLeadership(node)
+                ShardAssignment.claimsLeadership(node) || liveness.getTimeoutCount(node.getId()) > 0
                     ? liveness.confirmStatus(transport, node.getId())
                     : CompletableFuture.completedFuture(node))
             .toList();

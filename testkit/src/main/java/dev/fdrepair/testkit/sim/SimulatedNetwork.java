@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.sim;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ public final class SimulatedNetwork {
   private LinkFilter blockedLinks = (_, _) -> false;
   private Consumer<String> requestListener = _ -> {};
   private Function<String, Duration> requestDelays = _ -> Duration.ZERO;
+  private Set<Integer> blockedPorts = Set.of();
   private double lossRate;
   private Duration maxDelay = Duration.ofMillis(1);
 
@@ -47,6 +49,11 @@ public final class SimulatedNetwork {
 
   public void healPartition() {
     setPartition((_, _) -> false);
+  }
+
+  /** Loses the requests to {@code endpointIds}, but not the responses to their own requests. */
+  public void setBlockedPorts(Set<Integer> endpointIds) {
+    blockedPorts = endpointIds;
   }
 
   public void setLossRate(double probability) {
@@ -90,6 +97,15 @@ public final class SimulatedNetwork {
   @Nullable SimulatedTransport findTransport(int endpointId) {
     SimulatedProcess process = processes.get(endpointId);
     return process == null || process.getTransport().isClosed() ? null : process.getTransport();
+  }
+
+  /** Like {@link #transmitMessage}, for a message to the port of {@code targetId}. */
+  void transmitRequest(int sourceId, int targetId, Runnable deliveryAction, Runnable lossAction) {
+    if (sourceId != targetId && blockedPorts.contains(targetId)) {
+      simulation.schedule(MAX_LOSS_DETECTION_TIME, lossAction);
+    } else {
+      transmitMessage(sourceId, targetId, deliveryAction, lossAction);
+    }
   }
 
   /** Runs {@code deliveryAction} after the network delay, or {@code lossAction} if it is lost. */

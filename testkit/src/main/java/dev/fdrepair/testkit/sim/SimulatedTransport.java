@@ -108,7 +108,7 @@ public final class SimulatedTransport implements Transport {
                 () -> {});
           }
         };
-    network.transmitMessage(endpointId, nodeId, acceptAction, () -> {});
+    network.transmitRequest(endpointId, nodeId, acceptAction, () -> {});
     return scheduler.withTimeout(result, timeout, "the host probe");
   }
 
@@ -179,7 +179,7 @@ public final class SimulatedTransport implements Transport {
       network.startRequest(
           request.method().name(),
           () ->
-              network.transmitMessage(
+              network.transmitRequest(
                   endpointId,
                   request.targetId(),
                   () -> deliverRequest(request),

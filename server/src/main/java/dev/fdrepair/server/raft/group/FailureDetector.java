@@ -7,6 +7,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,12 @@ public final class FailureDetector {
   private final Transport transport;
   private final Map<Integer, Contact> contactsByNode = new ConcurrentHashMap<>();
   private final Set<Integer> overloadedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> nodesWithInboundFailure = ConcurrentHashMap.newKeySet();
+
+  /** Like {@link Contact#suspicion}, but only responses reset it, and not the node's own calls. */
+  private final Map<Integer, Integer> outboundSuspicionsByNode = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Long> outboundCheckNanosByNode = new ConcurrentHashMap<>();
 
   /**
    * @param lastNanos the time of the last message from the node, or of the last ping to it
@@ -62,6 +69,24 @@ public final class FailureDetector {
     return overloadedNodes.contains(node) || transport.isOverloaded();
   }
 
+  /** Records whether the latest response of {@code node} says that it cannot call this one. */
+  public void recordInboundFailure(int node, boolean hasFailure) {
+    if (hasFailure) {
+      nodesWithInboundFailure.add(node);
+    } else {
+      nodesWithInboundFailure.remove(node);
+    }
+  }
+
+  public boolean hasInboundFailure(int node) {
+    return nodesWithInboundFailure.contains(node);
+  }
+
+  /** Whether {@code node} answers no call, although its own calls may arrive. */
+  public boolean cannotCall(int node) {
+    return outboundSuspicionsByNode.getOrDefault(node, 0) >= SILENT_SUSPICION;
+  }
+
   /** Pings {@code node} unless there was a recent message or ping. Callers repeat this. */
   public void monitorNode(int node) {
     long nowNanos = scheduler.getNanoTime();
@@ -72,6 +97,26 @@ public final class FailureDetector {
     if (contact.lastNanos() - idleSinceNanos <= 0
         && contactsByNode.replace(node, contact, pinged)) {
       pingNode(node);
+    } else if (contact.isResponsive()) {
+      checkOutboundCalls(node, nowNanos);
+    }
+  }
+
+  /** A node that follows a local leader answers its appends, and so needs no ping. */
+  private void checkOutboundCalls(int node, long nowNanos) {
+    Long lastNanos = outboundCheckNanosByNode.get(node);
+    if (transport.hasReceivedWithin(node, RaftMethods.PING.trafficClass(), PING_TIMEOUT)) {
+      outboundSuspicionsByNode.remove(node);
+    } else if ((lastNanos == null || nowNanos - lastNanos >= PING_TIMEOUT.toNanos())
+        && Objects.equals(lastNanos, outboundCheckNanosByNode.put(node, nowNanos))) {
+      Futures.onCompletion(
+          scheduler.withTimeout(sendPing(node), PING_TIMEOUT, "the ping"),
+          (_, failure) -> {
+            if (failure != null) {
+              outboundSuspicionsByNode.merge(
+                  node, mayBeLate(node) ? 1 : SUSPICION_PER_PING, Integer::sum);
+            }
+          });
     }
   }
 
@@ -104,13 +149,18 @@ public final class FailureDetector {
     return contact != null && contact.suspicion() >= SILENT_SUSPICION;
   }
 
+  private CompletableFuture<Void> sendPing(int node) {
+    return transport
+        .call(node, RaftMethods.PING, Empty.getDefaultInstance(), LATE_RESPONSE_TIMEOUT)
+        .thenRun(() -> {
+          outboundSuspicionsByNode.remove(node);
+          recordMessage(node);
+        });
+  }
+
   private void pingNode(int node) {
-    CompletableFuture<Void> response =
-        transport
-            .call(node, RaftMethods.PING, Empty.getDefaultInstance(), LATE_RESPONSE_TIMEOUT)
-            .thenRun(() -> recordMessage(node));
     Futures.onCompletion(
-        scheduler.withTimeout(response, PING_TIMEOUT, "the ping"),
+        scheduler.withTimeout(sendPing(node), PING_TIMEOUT, "the ping"),
         (_, failure) -> {
           if (failure != null) {
             recordFailedPing(node);

@@ -113,10 +113,14 @@ public final class LivenessMonitor {
     long oldestRaftMillis = clock.millis() - RaftTiming.toRaftMillis(RaftTiming.FAILURE_TIMEOUT);
     Collection<RaftEndpoint> committedVoters = node.getCommittedMembers().getVotingMembers();
     int responsiveCount = 1;
+    int inboundFailureCount = 0;
     boolean canCommitPromotion = committedVoters.size() == 1 || state.votingMemberCount() == 1;
     for (RaftEndpoint voter : state.remoteVotingMembers()) {
       if (state.leaderState().getFollowerState(voter).responseTimestamp() > oldestRaftMillis) {
         responsiveCount++;
+        if (context.fencing().detector().hasInboundFailure(Endpoint.getReplica(voter).node())) {
+          inboundFailureCount++;
+        }
         canCommitPromotion |= committedVoters.contains(voter);
       }
     }
@@ -127,6 +131,13 @@ public final class LivenessMonitor {
           state.term(),
           responsiveCount,
           RaftTiming.FAILURE_TIMEOUT.toMillis());
+      node.toFollower(state.term());
+    } else if (2 * inboundFailureCount > state.votingMemberCount()) {
+      // Clients probably cannot call this node either, and those voters can elect another.
+      LOGGER.warn(
+          "{} steps down in term {}, because most voters cannot call this node; check its firewall",
+          context.group(),
+          state.term());
       node.toFollower(state.term());
     }
   }

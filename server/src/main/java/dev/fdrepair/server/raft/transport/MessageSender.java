@@ -101,6 +101,7 @@ public final class MessageSender implements io.microraft.transport.Transport {
         .setImpairedDiskFreeBytes(owner.getImpairedDiskFreeBytes())
         .setIsStarting(declinesLeadership || context.isStarting().getAsBoolean())
         .setIsOverloaded(isOverloaded)
+        .setCannotCallReceiver(context.fencing().detector().cannotCall(targetReplica.node()))
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {
@@ -149,6 +150,10 @@ public final class MessageSender implements io.microraft.transport.Transport {
         (response, failure) -> {
           if (failure == null) {
             context.fencing().detector().recordOverload(node, response.getIsOverloaded());
+            context
+                .fencing()
+                .detector()
+                .recordInboundFailure(node, response.getCannotCallReceiver());
             owner.receiveMessage(response);
           }
         });
