@@ -9,6 +9,6 @@ about how long a request has waited. In the test, six requests got it in the ord
 of a request must find the operation that it has opened. `LockWaiters` is a queue, in which a request keeps its position while it polls. A request that waits for a recovery
 leaves the queue, so that it cannot delay a drop.
 
-**Cost.** A refusal takes a linearizable read. A waiter that disappears delays the next by up to 2 s. The queue is lost with the controller's leader, and a load goes to its end once a minute.
+**Cost.** A refusal takes a linearizable read. A waiter that disappears delays the next by up to 2 s. The queue is lost with the controller's leader.
 
 **Tests.** `BusyClusterTest.loadThatWaitsForTheLockWritesNothingToTheControllersLog` and `WaitingRequestTest.requestsGetTheLockInTheOrderOfTheirArrival`.

@@ -19,6 +19,7 @@ import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,21 +28,27 @@ import java.util.function.Supplier;
  * Blocking calls to the controller's leader.
  *
  * @param readTimeout the limit for one {@link #callLeader}, including its retries
+ * @param extendsLockWait says after each {@link #LOCK_TIMEOUT} whether to wait for another
  */
 record AdminCalls(
     Environment environment,
     ControllerClient controller,
     ExpectedTable expectedTable,
-    Duration readTimeout) {
+    Duration readTimeout,
+    BooleanSupplier extendsLockWait) {
   /** The leader delays each TABLE_LOCKED response, so the retries until then need no backoff. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
 
   AdminCalls withExpectedTable(ExpectedTable table) {
-    return new AdminCalls(environment, controller, table, readTimeout);
+    return new AdminCalls(environment, controller, table, readTimeout, extendsLockWait);
   }
 
   AdminCalls withReadTimeout(Duration timeout) {
-    return new AdminCalls(environment, controller, expectedTable, timeout);
+    return new AdminCalls(environment, controller, expectedTable, timeout, extendsLockWait);
+  }
+
+  AdminCalls withLockWait(BooleanSupplier extendsWait) {
+    return new AdminCalls(environment, controller, expectedTable, readTimeout, extendsWait);
   }
 
   static String checkTableName(String table) {
@@ -116,8 +123,12 @@ record AdminCalls(
             isAmbiguous && failure.getCause() instanceof FdRepairException cause
                 ? cause.getCode()
                 : failure.getCode();
-        if (lastCode != ErrorCode.TABLE_LOCKED || scheduler.getNanoTime() - deadlineNanos > 0) {
+        boolean hasExpired = scheduler.getNanoTime() - deadlineNanos > 0;
+        if (lastCode != ErrorCode.TABLE_LOCKED || (hasExpired && !extendsLockWait.getAsBoolean())) {
           throw mayHaveExecuted ? ChangeOutcomes.createUnknownOutcomeError(failure) : failure;
+        }
+        if (hasExpired) {
+          deadlineNanos = scheduler.getNanoTime() + LOCK_TIMEOUT.toNanos();
         }
         mayHaveExecuted |= isAmbiguous;
       }

@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -58,7 +59,11 @@ public final class AdminClient {
     this(
         transport,
         new AdminCalls(
-            environment, controller, ExpectedTable.ANY, ControllerClient.DEFAULT_TIMEOUT));
+            environment,
+            controller,
+            ExpectedTable.ANY,
+            ControllerClient.DEFAULT_TIMEOUT,
+            () -> false));
   }
 
   private AdminClient(Transport transport, AdminCalls calls) {
@@ -71,6 +76,14 @@ public final class AdminClient {
   /** Returns a client that changes only {@code table}, and reads only its rules and passes. */
   public AdminClient withExpectedTable(ExpectedTable table) {
     return new AdminClient(transport, calls.withExpectedTable(table));
+  }
+
+  /**
+   * Returns a client whose requests wait for a lock, at their position in its queue, for another
+   * minute whenever {@code extendsWait} returns true.
+   */
+  public AdminClient withLockWait(BooleanSupplier extendsWait) {
+    return new AdminClient(transport, calls.withLockWait(extendsWait));
   }
 
   /** Returns the client for repair, undo, verify, check and schedules. */

@@ -30,6 +30,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -212,28 +214,23 @@ public final class BulkLoader {
   private LoadOperation lockTable(
       LoadRequest request, long tableId, List<String> addedColumns, boolean sharesCommit) {
     String table = request.table();
+    var version = new AtomicLong();
+    var commitNanos = new AtomicLong();
+    BooleanSupplier extendsWait =
+        () -> {
+          long currentVersion = admin.getTable(table).getVersion();
+          if (version.getAndSet(currentVersion) != currentVersion) {
+            commitNanos.set(calls.scheduler().getNanoTime());
+          }
+          return calls.scheduler().getNanoTime() - commitNanos.get() <= LOCK_TIMEOUT.toNanos();
+        };
     AdminClient tableAdmin =
-        admin.withExpectedTable(new ExpectedTable(tableId, expectedTable.version()));
-    long version = 0;
-    long commitNanos = calls.scheduler().getNanoTime();
-    while (true) {
-      try {
-        return sharesCommit
-            ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId())
-            : tableAdmin.beginLoad(table, addedColumns);
-      } catch (FdRepairException failure) {
-        if (failure.getCode() != ErrorCode.TABLE_LOCKED) {
-          throw failure;
-        }
-        long currentVersion = admin.getTable(table).getVersion();
-        if (currentVersion != version) {
-          version = currentVersion;
-          commitNanos = calls.scheduler().getNanoTime();
-        } else if (calls.scheduler().getNanoTime() - commitNanos > LOCK_TIMEOUT.toNanos()) {
-          throw failure;
-        }
-      }
-    }
+        admin
+            .withExpectedTable(new ExpectedTable(tableId, expectedTable.version()))
+            .withLockWait(extendsWait);
+    return sharesCommit
+        ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId())
+        : tableAdmin.beginLoad(table, addedColumns);
   }
 
   private LoadResult runLoad(

@@ -35,6 +35,11 @@ final class CatalogWatch {
     waiters.forEach(waiter -> waiter.testCatalog(newCatalog));
   }
 
+  /** Wakes the waiters whose conditions depend on more than the catalog. */
+  void retestWaiters() {
+    waiters.forEach(waiter -> waiter.testCatalog(catalog));
+  }
+
   CompletableFuture<Catalog> awaitCatalog(Predicate<Catalog> condition, Duration timeout) {
     var waiter = new Waiter(condition, new CompletableFuture<>());
     Scheduler.Timer timer = scheduler.schedule(timeout, () -> waiter.result().complete(catalog));
@@ -52,7 +57,7 @@ final class CatalogWatch {
   private record Waiter(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {
     void testCatalog(Catalog catalog) {
       try {
-        if (condition.test(catalog)) {
+        if (!result.isDone() && condition.test(catalog)) {
           result.complete(catalog);
         }
       } catch (FdRepairException failure) {

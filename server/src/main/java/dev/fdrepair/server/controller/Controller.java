@@ -222,19 +222,24 @@ public final class Controller {
       String table, CatalogCommand.Builder command) {
     LockWaiters waiters = getLeadership().getLockWaiters();
     long requestId = LockWaiters.getRequestId(command);
-    waiters.recordWaiter(table, requestId);
+    waiters.recordWaiter(table, requestId, command.hasBeginLoad());
+    Predicate<Catalog> canJoin =
+        catalog -> LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent();
+    // The order of the members decides which load's values remain.
     Predicate<Catalog> isAdmitted =
         catalog ->
             catalog.isLocked(table)
-                ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
+                ? canJoin.test(catalog)
+                    && (waiters.isNextLoad(table, requestId)
+                        || catalog.findOperationByRequest(requestId).isPresent())
                 : waiters.isNext(table, requestId);
     return awaitCatalog(isAdmitted, LONG_POLL_TIMEOUT)
         .thenCompose(catalog -> {
           Optional<FdRepairException> refusal = findLockRefusal(catalog, command);
           boolean isLocked = catalog.isLocked(table);
-          if (refusal.isEmpty() && (isLocked || isAdmitted.test(catalog))) {
-            return executeCommand(command)
-                .whenComplete((_, _) -> waiters.removeWaiter(table, requestId));
+          if (refusal.isEmpty()
+              && (isAdmitted.test(catalog) || (isLocked && !canJoin.test(catalog)))) {
+            return executeQueuedCommand(waiters, table, command);
           }
           Duration delay = Duration.ZERO;
           if (refusal.isPresent() && !isLocked) {
@@ -248,6 +253,23 @@ public final class Controller {
               .thenCompose(_ ->
                   CompletableFuture.failedFuture(refusal.orElseGet(() -> createQueueError(table))));
         });
+  }
+
+  /** A command that loses a race for the lock keeps its position in the queue. */
+  private CompletableFuture<Catalog> executeQueuedCommand(
+      LockWaiters waiters, String table, CatalogCommand.Builder command) {
+    long requestId = LockWaiters.getRequestId(command);
+    CompletableFuture<Catalog> result = executeCommand(command);
+    waiters.setProposed(table, requestId, true);
+    watch.retestWaiters();
+    return result.whenComplete((_, failure) -> {
+      if (failure != null && FdRepairException.from(failure).getCode() == ErrorCode.TABLE_LOCKED) {
+        waiters.setProposed(table, requestId, false);
+      } else {
+        waiters.removeWaiter(table, requestId);
+        watch.retestWaiters();
+      }
+    });
   }
 
   /** Applies {@code command} to a copy, because a repeated request succeeds despite the lock. */

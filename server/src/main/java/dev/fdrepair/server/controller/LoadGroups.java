@@ -17,7 +17,7 @@ import java.util.Optional;
  * includes a prefix of the members, and an abort excludes all later ones.
  */
 public final class LoadGroups {
-  private static final int MAX_MEMBER_COUNT = 63;
+  static final int MAX_MEMBER_COUNT = 63;
 
   private LoadGroups() {}
 

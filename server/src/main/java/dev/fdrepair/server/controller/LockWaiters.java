@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Queues the requests that wait for a table's lock, so that neither scheduled passes nor other
@@ -17,7 +18,13 @@ public final class LockWaiters {
   private static final Duration PRIORITY_DURATION = Duration.ofSeconds(2);
 
   private final LongSupplier nanoClock;
-  private final Map<String, SequencedMap<Long, Long>> pollNanosByTableAndRequest = new HashMap<>();
+  private final Map<String, SequencedMap<Long, Waiter>> queuesByTable = new HashMap<>();
+
+  private static final class Waiter {
+    long pollNanos;
+    boolean isLoad;
+    boolean isProposed;
+  }
 
   LockWaiters(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -38,36 +45,60 @@ public final class LockWaiters {
     };
   }
 
-  synchronized void recordWaiter(String table, long requestId) {
-    pollNanosByTableAndRequest
-        .computeIfAbsent(table, _ -> new LinkedHashMap<>())
-        .put(requestId, nanoClock.getAsLong());
+  synchronized void recordWaiter(String table, long requestId, boolean isLoad) {
+    Waiter waiter =
+        queuesByTable
+            .computeIfAbsent(table, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(requestId, _ -> new Waiter());
+    waiter.pollNanos = nanoClock.getAsLong();
+    waiter.isLoad = isLoad;
   }
 
   /** Whether no other request has waited for longer than {@code requestId}. */
   synchronized boolean isNext(String table, long requestId) {
-    removeExpiredWaiters();
-    SequencedMap<Long, Long> queue = pollNanosByTableAndRequest.get(table);
-    return queue == null || queue.firstEntry().getKey() == requestId;
+    return isFirstOf(table, requestId, _ -> true);
+  }
+
+  /** Whether the commands of all loads that have waited for longer are on their way to the log. */
+  synchronized boolean isNextLoad(String table, long requestId) {
+    // More proposals than a commit has members would be rejected.
+    return isFirstOf(table, requestId, waiter -> waiter.isLoad && !waiter.isProposed)
+        && getQueue(table).values().stream().filter(waiter -> waiter.isProposed).count()
+            <= LoadGroups.MAX_MEMBER_COUNT;
+  }
+
+  synchronized void setProposed(String table, long requestId, boolean isProposed) {
+    Waiter waiter = getQueue(table).get(requestId);
+    if (waiter != null) {
+      waiter.isProposed = isProposed;
+    }
   }
 
   synchronized void removeWaiter(String table, long requestId) {
-    SequencedMap<Long, Long> queue = pollNanosByTableAndRequest.get(table);
-    if (queue != null) {
-      queue.remove(requestId);
-    }
+    getQueue(table).remove(requestId);
   }
 
   public synchronized boolean hasWaiter(String table) {
     removeExpiredWaiters();
-    return pollNanosByTableAndRequest.containsKey(table);
+    return queuesByTable.containsKey(table);
+  }
+
+  private boolean isFirstOf(String table, long requestId, Predicate<Waiter> filter) {
+    removeExpiredWaiters();
+    return getQueue(table).entrySet().stream()
+        .takeWhile(entry -> entry.getKey() != requestId)
+        .noneMatch(entry -> filter.test(entry.getValue()));
+  }
+
+  private Map<Long, Waiter> getQueue(String table) {
+    return queuesByTable.getOrDefault(table, new LinkedHashMap<>());
   }
 
   private void removeExpiredWaiters() {
     long now = nanoClock.getAsLong();
-    for (Map<Long, Long> queue : pollNanosByTableAndRequest.values()) {
-      queue.values().removeIf(nanos -> now - nanos > PRIORITY_DURATION.toNanos());
+    for (Map<Long, Waiter> queue : queuesByTable.values()) {
+      queue.values().removeIf(waiter -> now - waiter.pollNanos > PRIORITY_DURATION.toNanos());
     }
-    pollNanosByTableAndRequest.values().removeIf(Map::isEmpty);
+    queuesByTable.values().removeIf(Map::isEmpty);
   }
 }

@@ -22,6 +22,7 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +92,23 @@ class ConcurrentLoadTest {
     assertThat(shortLoad).isCompleted();
     var _ = awaitAll(longLoads);
     assertFeedCount(4);
+  }
+
+  /** After 63 s, the first loads have waited for longer than one request does. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 63})
+  void waitingLoadsCommitInTheOrderOfTheirUploads(int lockSeconds) {
+    List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      for (int feed = 0; feed < 8; feed++) {
+        loads.add(startFeed(fixture.client, REQUEST, feed, Duration.ZERO));
+        fixture.simulation.runFor(Duration.ofMillis(730));
+      }
+      fixture.simulation.runFor(Duration.ofSeconds(lockSeconds).minusMillis(8 * 730));
+    }
+
+    assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
+    assertThat(countCommits()).isOne();
   }
 
   @Test
