@@ -9,10 +9,11 @@ attempt, and changed no result.
 load that row. One sweep over all overlays moves the row into a transient segment, while separate sweeps leave it in its load's segment.
 `TransientRowOrder` sorted only transient segments. Whether this explains all five cases is unknown.
 
-**Fix.** It now sorts all rows outside the compacted segments, if those are at most 16,384. Above that the order can still differ. Sorting them all
-would copy every uncompacted load before a pass, and ignoring earlier merges would repeat them; neither was built. The complete fix is a sweep that
-leaves such a row in its load's segment.
+**Fix.** The first fix sorted all rows outside the compacted segments, if those were at most 16,384, so large loads kept the bug. Now the sweep itself leaves such a row in its load's segment, and that sort
+is gone. Each thread of a sweep owns some segments, so `ReinsertedRows` collects the rows and stores them at the end. It applies the changes of a row again instead of keeping it, which would take many times their heap.
 
-**Cost.** A replayable pass copies up to 16,384 further rows per shard, twice. That was not timed.
+The order can still differ if a shard's written rows, or one segment's deltas, exceed a builder. A replay then costs an attempt, and changes no result.
 
-**Test.** `CommonOrderTest`, which expects the failure for large loads.
+**Cost.** None without such rows. With them, the sweep copies less than before. That was not timed.
+
+**Test.** `CommonOrderTest`, with 200 random histories.

@@ -185,6 +185,19 @@ final class LayerMerger {
     }
   }
 
+  /** Makes {@code rows} of a load's segment live, and moves that segment behind all others. */
+  void restoreRows(TableSegment loaded, BitSet rows) {
+    finishDelta();
+    TableSegment segment = segments.remove(loaded.base());
+    var deletedRows = new BitSet();
+    deletedRows.set(0, loaded.getRowCount());
+    if (segment != null) {
+      deletedRows.and(segment.deletedRows());
+    }
+    deletedRows.andNot(rows);
+    addSegment(requireNonNullElse(segment, loaded).withDeletedRows(deletedRows));
+  }
+
   /**
    * Replaces {@code source} with {@code row}. The rows of one segment must arrive consecutively, in
    * ascending order.

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class LayerSweep {
   private final List<OverlayPart> parts;
   private final TombstoneList storedTombstones;
   private final LayerMerger merger;
+  private final ReinsertedRows reinsertedRows;
   private final SweepMonitor monitor;
   private final @Nullable ChangeWriter changeWriter;
   private final RowDifferences rowDifferences;
@@ -60,6 +62,7 @@ public final class LayerSweep {
     this.parts = plan.parts;
     this.storedTombstones = input.tombstones();
     this.merger = merger;
+    this.reinsertedRows = plan.reinsertedRows;
     this.monitor = files.getSweepMonitor();
     this.rowDifferences = new RowDifferences(files.getSchema().getColumnCount());
     this.maxComparisonBytes =
@@ -181,6 +184,7 @@ public final class LayerSweep {
             }
           });
       helperResults.forEach(Runnable::run);
+      plan.reinsertedRows.storeRows(parts, merger);
       return merger.finish();
     }
   }
@@ -213,29 +217,71 @@ public final class LayerSweep {
       }
       PrimaryKey key = firstPart.getKey(changes.getPartRow(index));
       var tombstone = new TombstoneSlot(storedTombstones, key);
-      MergedRow row = changes.isLoaded ? null : MergedRow.forMerge(location);
+      int start = index;
+      MergedRow row = applyChanges(changes, start, key, tombstone, knownDifferences, changeWriter);
       do {
-        row =
-            applyChange(
-                changes.getPart(index),
-                changes.getPartRow(index),
-                key,
-                row,
-                tombstone,
-                knownDifferences);
-        knownDifferences = null;
-      } while (++index < changes.getCount() && !changes.isFirstOfRow(index));
-      storeRow(key, location, row, tombstone);
+        index++;
+      } while (index < changes.getCount() && !changes.isFirstOfRow(index));
+      storeRow(key, location, row, tombstone, () -> replayChanges(changes, start));
     }
+  }
+
+  /** Applies the changes of the row whose first change has the index {@code start}. */
+  private @Nullable MergedRow applyChanges(
+      SegmentChanges changes,
+      int start,
+      PrimaryKey key,
+      TombstoneSlot tombstone,
+      @Nullable RowDifferences firstDifferences,
+      @Nullable ChangeWriter recorder) {
+    MergedRow row =
+        changes.isLoaded
+            ? null
+            : MergedRow.forMerge(new RowLocation(changes.segment, changes.getTargetRow(start)));
+    int index = start;
+    do {
+      row =
+          applyChange(
+              changes.getPart(index),
+              changes.getPartRow(index),
+              key,
+              row,
+              tombstone,
+              index == start ? firstDifferences : null,
+              recorder);
+    } while (++index < changes.getCount() && !changes.isFirstOfRow(index));
+    return row;
+  }
+
+  private MergedRow replayChanges(SegmentChanges changes, int start) {
+    PrimaryKey key = parts.get(changes.getPart(start)).getKey(changes.getPartRow(start));
+    var tombstone = new TombstoneSlot(storedTombstones, key);
+    return requireNonNull(applyChanges(changes, start, key, tombstone, null, null));
   }
 
   private void mergeNewKey(PrimaryKey key, List<SweepPlan.PartRow> changes) {
     var tombstone = new TombstoneSlot(storedTombstones, key);
+    storeRow(
+        key,
+        null,
+        applyChangesOfNewKey(key, changes, tombstone, changeWriter),
+        tombstone,
+        () ->
+            requireNonNull(
+                applyChangesOfNewKey(
+                    key, changes, new TombstoneSlot(storedTombstones, key), null)));
+  }
+
+  private @Nullable MergedRow applyChangesOfNewKey(
+      PrimaryKey key,
+      List<SweepPlan.PartRow> changes,
+      TombstoneSlot tombstone,
+      @Nullable ChangeWriter recorder) {
     MergedRow row = null;
     for (SweepPlan.PartRow change : changes) {
-      row = applyChange(change.part(), change.row(), key, row, tombstone, null);
+      row = applyChange(change.part(), change.row(), key, row, tombstone, null, recorder);
     }
-    storeRow(key, null, row, tombstone);
+    return row;
   }
 
   private @Nullable MergedRow applyChange(
@@ -244,15 +290,16 @@ public final class LayerSweep {
       PrimaryKey key,
       @Nullable MergedRow row,
       TombstoneSlot tombstone,
-      @Nullable RowDifferences knownDifferences) {
+      @Nullable RowDifferences knownDifferences,
+      @Nullable ChangeWriter recorder) {
     return switch (parts.get(partIndex)) {
       case OverlayPart.MemtablePart part -> {
         MergedRow result = part.memtable().applyChanges(key, row, tombstone);
-        if (changeWriter != null
+        if (recorder != null
             && row != null
             && result != row
             && part.memtable().recordsDeletedRows()) {
-          changeWriter.addDeletedRow(
+          recorder.addDeletedRow(
               lastStamps.computeIfAbsent(part.memtable(), Memtable::findLastStamp), key, row);
         }
         yield result;
@@ -263,7 +310,7 @@ public final class LayerSweep {
         var loaded =
             new LoadedRow(
                 part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
-        MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, changeWriter);
+        MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, recorder);
         yield row == null && result != null ? result.toInsertedMergeRow() : result;
       }
     };
@@ -271,7 +318,11 @@ public final class LayerSweep {
 
   /** {@code location} is the segment's row to which {@code key} belongs, if any. */
   private void storeRow(
-      PrimaryKey key, @Nullable RowLocation location, @Nullable MergedRow row, TombstoneSlot slot) {
+      PrimaryKey key,
+      @Nullable RowLocation location,
+      @Nullable MergedRow row,
+      TombstoneSlot slot,
+      Supplier<MergedRow> replay) {
     Tombstone tombstone = slot.findReplacement();
     if (tombstone != null) {
       merger.addTombstone(key, tombstone);
@@ -289,7 +340,9 @@ public final class LayerSweep {
     if (location != null) {
       merger.deleteRow(location);
     }
-    if (row != null) {
+    if (row != null && source != null) {
+      reinsertedRows.addRow(row, source, replay);
+    } else if (row != null) {
       merger.copyRow(row);
     }
   }

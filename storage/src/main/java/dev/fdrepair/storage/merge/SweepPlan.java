@@ -29,6 +29,7 @@ final class SweepPlan {
   final List<SegmentChanges> storedSegments;
   final List<SegmentChanges> loadedSegments = new ArrayList<>();
   final Map<PrimaryKey, List<PartRow>> changesByNewKey = new LinkedHashMap<>();
+  final ReinsertedRows reinsertedRows = new ReinsertedRows();
   private final LongSet newKeyHashes = new LongOpenHashSet();
 
   /** The joins with the stored segments run on up to {@code maxHelperCount} further tasks. */

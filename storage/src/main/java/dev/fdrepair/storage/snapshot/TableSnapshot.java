@@ -228,10 +228,7 @@ public final class TableSnapshot {
         layers,
         mergeOnFirstUse(
             layers,
-            () ->
-                rows.get()
-                    .withSegments(
-                        TransientRowOrder.sortRows(files, layers.base(), getSegments()))));
+            () -> rows.get().withSegments(TransientRowOrder.sortRows(files, getSegments()))));
   }
 
   public List<TableSegment> getSegments() {
