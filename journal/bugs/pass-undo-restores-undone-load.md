@@ -6,7 +6,8 @@
 
 **Cause.** The load's undo had no entry for a cell that already had its old value. Adding one changed nothing at first, because the pass's undo compared only the value and the last write.
 
-**Fix.** The load's undo has an entry that no log shows, which removes the load's change and the rewrite from the cell's history. An undo or a reject skips a cell that got its value after the pass, unless another pass has repeated the rewrite.
+**Fix.** The load's undo has an entry that no log shows, which removes the load's change and the rewrite from the cell's history. An undo or a reject skips a cell whose last change is such an undo.
+Skipping every cell that had changed since the pass was too much: it also skipped one that other passes had changed and changed back, which `RandomHistoryTest` noticed.
 
 **Cost.** The entry needs cluster version 9.
 

@@ -381,6 +381,17 @@ public final class HistoryRecord {
     return insertPosition > position || cell.valuePositions.isChangedAfter(position);
   }
 
+  /**
+   * For a cell that still has the value of the pass at {@code position}, and no later write,
+   * returns whether the {@linkplain #recordLoadUndo undo of a load} has restored it. Other patches
+   * that change a cell and change it back leave the positions of the values in between.
+   */
+  public boolean isRestoredAfter(int column, long position) {
+    ValuePositions positions = decodeCell(column, null).valuePositions;
+    return positions.position() > position
+        && positions.equals(ValuePositions.ofWrite(positions.position()));
+  }
+
   /** Whether anything has changed the cell since the insert, even if that has been undone. */
   public boolean hasChanges(int column) {
     return findCell(column) >= 0;

@@ -343,15 +343,13 @@ public final class TableSnapshot {
   }
 
   /**
-   * Whether the cell has got its value from a write or an undo after {@code rewrite}. The undo of a
-   * load can have restored the rewrite's new value, and then its old one is that load's.
+   * Whether a write or the undo of a load has followed {@code rewrite}. That undo can have restored
+   * the rewrite's new value, and then its old one is the undone load's.
    */
   public static boolean isReplaced(MergedRow row, CellRewrite rewrite, RewriteLog log) {
     long position = log.getMarkerPosition();
     return row.isWrittenAfter(rewrite.column(), position)
-        || (!log.hasLegacyFormat()
-            && row.getHistory().isChangedAfter(rewrite.column(), position)
-            && !row.getHistory().isRewriteOf(rewrite.column(), rewrite.oldValue(), position));
+        || (!log.hasLegacyFormat() && row.getHistory().isRestoredAfter(rewrite.column(), position));
   }
 
   private static CellRewrite invertRewrite(CellRewrite rewrite) {
