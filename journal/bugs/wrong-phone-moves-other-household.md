@@ -14,6 +14,9 @@ The tester's table is repaired correctly if the directive omits `phone`. The tes
 
 **Fix.** `MisplacedRows` finds a loaded key whose group contradicts the row. The key loses its votes, and the row leaves that group without giving or taking a value. [The design](../design/conditions-of-directives.md) has the conditions.
 
+The seeded invariant test then showed three further forms: a similar zip still spread, a trusted row did what a newest one had done, and without a directive a neighbor's phone, which only the street contradicts, was a close vote.
+The row now loses all its votes in such a group, and a group of up to 24 rows has the condition in those cases too (`wrongPhoneExchangesNoSimilarZip`).
+
 **Cost.** A feed that gives a customer the phone of a household, but not its address, is reverted, and reaches the review.
 
 **Test.** `WrongRepairTest.rowWithAWrongPhoneDoesNotChangeThatHouseholdsStreet`, and in `SelectedValueTest`, `onlyRowOfACustomerGivesNoAddressWithAWrongPhone`, `newCustomerWithAWrongPhoneMovesNoHousehold` and `unchangedCityRefutesAZipOnlyIfOtherMovesHaveTheirCities`.

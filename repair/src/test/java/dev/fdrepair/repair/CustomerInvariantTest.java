@@ -35,6 +35,7 @@ class CustomerInvariantTest {
   private static final int CASE_COUNT = 6;
   private static final String CUSTOMER_RULE =
       "customer -> first, last, birth, email, phone, street, zip";
+  private static final String REFERENCE_RULE = "zip -> city from zips";
   private static final List<String> DIRECTIVES =
       List.of(
           "",
@@ -43,6 +44,9 @@ class CustomerInvariantTest {
           "prefer edits for phone, street, zip, email",
           "prefer majority for street, zip, email",
           "trust feed = 'HQ' weight 3",
+          "prefer latest day for phone, street, zip, email\ntrust feed = 'HQ' weight 3",
+          "street ~> city",
+          REFERENCE_RULE,
           "protect birth",
           "ignore email = 'none@example.com'");
 
@@ -68,6 +72,7 @@ class CustomerInvariantTest {
       addStrangersWithOneId();
       addMistypedId();
       addHousemateWithMistypedId();
+      addSparseStranger();
       addMissingMajority();
     }
     List.of("N/A", "unknown", "--", "none", "0", "000-000-0000").forEach(this::addMarkerPhone);
@@ -91,7 +96,10 @@ class CustomerInvariantTest {
               this::addLoadedTypo,
               this::addFirstEmail,
               this::addNewestStreetWithoutPhone,
-              this::addClearedEmail)
+              this::addClearedEmail,
+              this::addWrongPhone,
+              this::addNewestTypo,
+              this::addOtherCustomersEmail)
           .forEach(scenario -> writes.add(scenario.get()));
     }
     customers.table.runPass();
@@ -276,8 +284,11 @@ class CustomerInvariantTest {
             seed * DIRECTIVES.size() + DIRECTIVES.indexOf(directive),
             CUSTOMER_RULE,
             "phone -> street, zip",
-            "zip -> city",
+            directive.equals(REFERENCE_RULE) ? "" : "zip -> city",
             directive);
+    if (directive.equals(REFERENCE_RULE)) {
+      customers.setReferenceCities();
+    }
     customers.addHouseholds(400, customers.choose(List.of(0.0, 0.01, 0.1)));
   }
 
@@ -345,6 +356,20 @@ class CustomerInvariantTest {
             1, with(housemate, "customer", getCell(owner, "customer"), "day", NEWEST_DAY)),
         PERSON_COLUMNS,
         housemate);
+  }
+
+  private void addSparseStranger() {
+    Map<String, String> owner = with(customers.drawCustomer(), "last", "Winthrop");
+    Map<String, String> stranger =
+        with(
+            Map.of("first", "Alexandra", "last", "Hamberton", "day", NEWEST_DAY),
+            "customer",
+            getCell(owner, "customer"),
+            "birth",
+            drawOtherBirth(owner));
+    expect("a sparse row replaces no customer", addRows(2, 5, owner), PERSON_COLUMNS, owner);
+    expect(
+        "a sparse row keeps its cells", customers.addRows(1, stranger), PERSON_COLUMNS, stranger);
   }
 
   private void addMissingMajority() {
@@ -474,6 +499,43 @@ class CustomerInvariantTest {
         rows.subList(0, reloadedCount)
             .forEach(row ->
                 customers.writeCells(CellOrigin.LOAD, row, "email", getCell(record, "email")));
+  }
+
+  private Runnable addWrongPhone() {
+    Map<String, String> owner = customers.drawCustomer();
+    Map<String, String> record = customers.drawCustomer();
+    List<Integer> rows = addRows(1, 5, record);
+    expect("a wrong key gives no value", addRows(1, 5, owner), PERSON_COLUMNS, owner);
+    expect("a wrong key takes no value", rows, PERSON_COLUMNS, record);
+    return () ->
+        customers.writeCells(
+            CellOrigin.LOAD, rows.getFirst(), "phone", getCell(owner, "phone"), "day", NEWEST_DAY);
+  }
+
+  private Runnable addNewestTypo() {
+    Map<String, String> record = customers.drawCustomer();
+    List<Integer> rows = addRows(3, 6, record);
+    String column = customers.choose(List.of("last", "email", "street"));
+    String value = getCell(record, column);
+    int index = value.length() - 5;
+    String copy =
+        customers.random.nextBoolean() || !Character.isLowerCase(value.charAt(index))
+            ? value.toUpperCase(Locale.ROOT)
+            : value.substring(0, index) + 'q' + value.substring(index + 1);
+    expect("a damaged copy is no change", rows, List.of(column), record);
+    return () ->
+        customers.writeCells(CellOrigin.LOAD, rows.getFirst(), column, copy, "day", NEWEST_DAY);
+  }
+
+  private Runnable addOtherCustomersEmail() {
+    Map<String, String> owner = customers.drawCustomer();
+    Map<String, String> record = customers.drawCustomer();
+    List<Integer> rows = addRows(3, 6, record);
+    addRows(1, 5, owner);
+    expect("no customer gets another's email", rows, List.of("email"), record);
+    return () ->
+        customers.writeCells(
+            CellOrigin.LOAD, rows.getFirst(), "email", getCell(owner, "email"), "day", NEWEST_DAY);
   }
 
   private boolean ignoresEdits() {

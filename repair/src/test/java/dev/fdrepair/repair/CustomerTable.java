@@ -48,6 +48,20 @@ final class CustomerTable {
     IntStream.range(0, TOWN_COUNT).forEach(_ -> cities.add(drawWord()));
   }
 
+  /** Gives the table's last rule, which must be zip -> city with a reference table, its values. */
+  void setReferenceCities() {
+    for (int town = 0; town < TOWN_COUNT; town++) {
+      for (int offset = 0; offset < 2; offset++) {
+        table.setReferenceValue(
+            table.getRuleCount() - 1, formatZip(town, offset), cities.get(town));
+      }
+    }
+  }
+
+  private static String formatZip(int town, int offset) {
+    return Integer.toString(10_000 + 2730 * town + offset);
+  }
+
   /** Adds households, and gives {@code errorRate} of their rows a typo or a NULL. */
   void addHouseholds(int count, double errorRate) {
     for (int index = 0; index < count; index++) {
@@ -74,7 +88,7 @@ final class CustomerTable {
                     random.nextInt(200, 999),
                     random.nextInt(1000, 10_000)),
         "street", drawStreet(),
-        "zip", Integer.toString(10_000 + 2730 * town + random.nextInt(2)),
+        "zip", formatZip(town, random.nextInt(2)),
         "city", cities.get(town));
   }
 

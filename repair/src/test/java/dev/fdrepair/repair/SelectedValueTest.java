@@ -157,6 +157,22 @@ class SelectedValueTest {
   }
 
   @Test
+  void trustedEmailOfAnotherEntityLosesToAHeavierMajority() {
+    createTable(TRUST);
+    Map<String, String> owner = drawOldCustomer();
+    Map<String, String> record = drawOldCustomer();
+    customers.addRows(2, owner);
+    List<Integer> rows = customers.addRows(4, record);
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ")));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.getLast(), "email", getCell(owner, "email"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
   void newestEmailOfAnotherEntityFillsNoGap() {
     createTable(LATEST);
     Map<String, String> owner = drawOldCustomer();
@@ -225,6 +241,31 @@ class SelectedValueTest {
       record = with(record, "street", customers.drawStreet());
       customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "street", getCell(record, "street"));
     }
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+    assertRecord(ownerRows, owner);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        LATEST + "|north|north",
+        TRUST + "|HQ|north",
+        TRUST + "|north|HQ",
+        "\"\"|north|north"
+      })
+  void wrongPhoneExchangesNoSimilarZip(String directive, String feed, String ownerFeed) {
+    createTable(directive);
+    Map<String, String> owner =
+        with(drawOldCustomer(), "zip", "99250", "city", "Alamo", "feed", ownerFeed);
+    Map<String, String> record =
+        with(drawOldCustomer(), "zip", "99251", "city", "Alamo", "feed", feed);
+    List<Integer> ownerRows = customers.addRows(1, owner);
+    List<Integer> rows = addRowsWithNewest(1, record, true, "phone", getCell(owner, "phone"));
 
     customers.table.runPass();
 

@@ -151,6 +151,10 @@ public final class VersionedTable {
     });
   }
 
+  int getRuleCount() {
+    return rules.rules().size();
+  }
+
   int getRowCount() {
     return rows.size();
   }

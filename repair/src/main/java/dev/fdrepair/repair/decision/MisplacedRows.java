@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that a load has given another entity's key, while their dependents still are those
- * of their own. The time of such a row says nothing about that entity, so under {@code prefer
- * latest} the row neither gives nor takes a value there, and its key is not selected. Thread-safe
- * once {@link #setChangeCounts} has returned.
+ * of their own. The time or weight of such a row says nothing about that entity, so under {@code
+ * prefer latest} or {@code trust} the row neither gives nor takes a value there, and its key is not
+ * selected. Thread-safe once {@link #setChangeCounts} has returned.
  */
 final class MisplacedRows {
   /** In a group of more entities, such as a department, a new one often reports a change first. */
   private static final int MAX_HOUSEHOLD_ENTITY_COUNT = 6;
+
+  private static final int MAX_HOUSEHOLD_ROW_COUNT = 24;
 
   private final RuleIndex rules;
 
@@ -86,19 +88,57 @@ final class MisplacedRows {
    */
   int findWrongKey(ViolatingRow row, Violation violation) {
     boolean isLatest = rules.prefersLatest(violation.getColumn());
-    if (!isLatest && maintainedKeys.isEmpty()) {
+    boolean isDirected = isLatest || isDecidedByTrust(row, violation);
+    boolean isCloseVote = !isDirected && isOnlyContradiction(row, violation);
+    if (!isDirected && !isCloseVote && maintainedKeys.isEmpty()) {
       return RuleIndex.NONE;
     }
-    if (isLatest && isNewcomer(row, violation)) {
+    if (isDirected && isNewcomer(row, violation)) {
       return rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
     }
     int column = findForeignKey(row, violation);
     return column != RuleIndex.NONE
-            && (isLatest || maintainedKeys.get(column))
+            && (isDirected
+                || maintainedKeys.get(column)
+                || (isCloseVote && row.getTimeline().findPreviousValue(column) != null))
             && (row.getTimeline().getHistory(column).changes().isEmpty()
                 || hasOtherAcceptedValue(violation, row.getValue(violation.getColumn())))
         ? column
         : RuleIndex.NONE;
+  }
+
+  /**
+   * Whether a reloaded row alone contradicts a group of few entities, and in only one of several
+   * columns, as with a neighbor's phone. The costs restore a key that more columns contradict.
+   */
+  private boolean isOnlyContradiction(ViolatingRow row, Violation violation) {
+    Group group = violation.getGroup();
+    int column = violation.getColumn();
+    return row.getTimeline().hasNewChange()
+        && isHousehold(group)
+        && rules.getDependents(group.getDeterminant()).length > 1
+        && !row.getTimeline().getHistory(column).isNew()
+        && group.countRows(column, row.getValue(column)) == 1
+        && Iterables.all(
+            row.getViolations(),
+            other ->
+                other == violation
+                    || other.getGroup() != group
+                    || findUnrelatedValue(group, other.getColumn(), row.getValue(other.getColumn()))
+                        == null);
+  }
+
+  private boolean isHousehold(Group group) {
+    return rules.getParent(group.getDeterminant()) != RuleIndex.NONE
+        && group.getRowCount() <= MAX_HOUSEHOLD_ROW_COUNT;
+  }
+
+  /** Whether a group of few entities has a trusted row, whose weight alone can decide its vote. */
+  private boolean isDecidedByTrust(ViolatingRow row, Violation violation) {
+    return rules.hasTrustWeights()
+        && isHousehold(violation.getGroup())
+        && (row.isTrusted()
+            || Iterables.any(violation.getSides(), side -> side.support().getTrust() > 1));
   }
 
   /**

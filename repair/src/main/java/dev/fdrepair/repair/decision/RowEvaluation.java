@@ -518,7 +518,9 @@ final class RowEvaluation {
 
   private boolean mustLose(Conflict conflict) {
     return row.isRejected(conflict.column())
-        || misplacedViolations.contains(conflict.getViolation());
+        || (!misplacedViolations.isEmpty()
+            && Iterables.any(
+                misplacedViolations, violation -> violation.getGroup() == conflict.group()));
   }
 
   /** With one lead in all identifiers of a group, one entity wins all of them. */

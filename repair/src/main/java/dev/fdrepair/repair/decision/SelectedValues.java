@@ -144,12 +144,14 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
         || IntStream.range(0, rules.getColumnCount()).anyMatch(rules::prefersLatest);
   }
 
-  /** Whether a directive ranks the real value of {@code side} at least as high as {@code other}. */
+  /**
+   * Whether a directive favors the real value of {@code side} at least as much as {@code other}.
+   */
   private boolean isSelected(int column, Violation.Side side, Violation.Side other) {
     Support support = side.support();
     boolean isPreferred =
         (support.time() == Recency.NONE || !rules.prefersNewest(column))
-            ? support.isMoreTrustedThan(other.support())
+            ? support.getTrust() > other.support().getTrust()
             : rules.prefersLatest(column) && support.time() >= other.support().time();
     return isPreferred
         && support.editCount() == 0
