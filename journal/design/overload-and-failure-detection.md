@@ -24,7 +24,14 @@ machine that answers. It is paused or starved, and only the history tells which 
 
 The pass over 80,000 rows reached its timeout in the last two runs too, in one attempt: with eight nodes per core, its rounds took 0.5 to 2 s each.
 
+With all fixes and four nodes per core, as on the 50 machines, 16 nodes committed two such repairs in 120 s. They lost no node and no attempt, and leader probes were 2% of the requests.
+
+**On 400 nodes**, a first pass over 330 million rows then took one attempt and lost no node, although polls were up to 8.7 s late. It still took 483 s, on machines with 12 to 39% steal time. Replicas lost a silent leader
+about 125 times, at least some of them during collections of 2 to 3 s. A node whose interactive thread is otherwise on time has not reported an overload before such a pause. We left that: the shard serves nobody
+during the pause anyway, and counting the bulk thread's delays too could slow the failover in any heavy pass. Whether that run's 12 standbys gained time is not known.
+
 **Wrong guesses.** We suspected TLS handshakes in Java code, but the library is native. The Java part that showed in a profile was hashing 400 addresses. We also expected the exchange to be the
 largest source of useless messages, and only counting the requests by method showed that it was the search for leaders.
 
-**Left alone.** A node whose disk probe starts late counts as having a slow disk, and hands over its leaders. That is intended for a starved process, but 12 of 32 nodes did so at once in the second run.
+**Left alone.** A node whose disk probe starts late counts as having a slow disk, and hands over its leaders. That is intended for a starved process, but 12 of 32 nodes did so at once in the second run. On 400 nodes, seven of its eight verdicts came just after
+page faults had blocked network threads for 5 to 8 s.
