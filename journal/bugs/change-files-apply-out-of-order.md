@@ -20,3 +20,4 @@ The first version asked whether *all* names did. A test of that fix found that o
 The tester of the clients found three more kinds of name that the rules for codes and fractions had reversed. `batch-2a` made `batch-9` follow `batch-10`, so beside names of other lengths, a code now needs four characters.
 `9T23` and `10T0` were codes of one length, and are now a day and a time. A roll counter after a time, `.9` and `.10`, was a fraction; no writer of fractions ends one of two digits with a zero.
 Refusing every directory whose numeric and text orders differ would have been simpler, but would stop hexadecimal counters, which 0.3.0 orders correctly.
+The next tester found times of several precisions after a date, such as `_083015` and `_0900`, and two more forms of a fraction. They are text again, as in 0.3.0, if all of the numbers are valid times.

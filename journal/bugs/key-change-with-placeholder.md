@@ -11,7 +11,8 @@ Copying the cell from the deleted key would be a guess: nothing in a flattened e
 would stop feeds that start without a snapshot, so a notice counts those.
 
 That left feeds with another placeholder, and those with only a flag such as `__deleted`. With `--delete-if`, any placeholder but an empty one now counts. Without an operation column, an update of a missing row
-has the bytes of a changed key, so the load is refused if it inserts a row with a placeholder and also deletes or skips one. The message offers a column `__op`, with which such a feed loads unattended.
+has the bytes of a changed key, so the load is refused if it inserts a row with a placeholder and also deletes, skips or repeats a key. The message offers a column `__op`, with which such a feed loads unattended.
+The tester of this fix found that a new key which the load had first deleted did not count as inserted (`keyChangeFailsAlsoIfTheLoadHasDeletedTheNewKey`).
 Pairing the two events by adjacent lines or by equal cells was rejected: they can be in different files, and a trigger can change other cells.
 
 **Still open.** The shards do not know whether an inserted row lacks a cell because of a placeholder or because its file lacks the column, so a feed without an operation column whose files differ gets only the notice.

@@ -13,6 +13,10 @@
 | A zip that was cleared together with a restored phone | A rewrite followed only from its dependent |
 | A city from a group that the row had only passed through | The columns that a restored key determines now go with it |
 
+The tester of this fix found three more: a load that had changed only the column of a `where` clause, a value that had won by the load's time under `prefer latest` although it had a majority anyway, and a voter whose
+value of over 512 bytes its history had forgotten. The request now names those columns, a time needs no lead, and the log supplies the long value (`LoadUndoTest.revertsWhatAConditionOrATimeHasCaused` and
+`revertsALongValueWhoseVotersALaterPassHasRewritten`). The weights of `trust` are still not in a vote's counts.
+
 **Fix.** See [the design](../design/load-undo.md#chained-rules). The counts that shards exchange have only gained hashes, so nodes of 0.3.0 still understand them.
 
 **Still open.** A purge removes a row from the load's record, so its vote looks independent (`LoadUndoTest.revertsWhatPurgedRowsHaveSpread`). A keyless copy of the row's group and value in the record would count it,

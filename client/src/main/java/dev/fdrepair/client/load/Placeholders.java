@@ -94,8 +94,8 @@ final class Placeholders {
   }
 
   /**
-   * With an operation column, {@link RowMapper} has refused each insert with a placeholder. A key
-   * that the load both inserts and deletes counts as skipped.
+   * With an operation column, {@link RowMapper} has refused each insert with a placeholder. A
+   * deletion counts as deleted, as skipped or as a duplicate.
    */
   private static boolean canChangeKeys(LoadPlan plan, Collection<FinishShardResponse> shards) {
     FeedSettings settings = plan.getSettings();
@@ -104,7 +104,9 @@ final class Placeholders {
         && findOperationColumns(plan).isEmpty()
         && !plan.getHasPartialFiles()
         && shards.stream()
-            .anyMatch(shard -> shard.getCounts().getDeleted() + shard.getCounts().getSkipped() > 0);
+            .anyMatch(shard ->
+                shard.getCounts().getRows()
+                    > shard.getCounts().getInserted() + shard.getCounts().getUpdated());
   }
 
   /** Returns the text by which {@code --unchanged-value} names the cell, or null for any other. */

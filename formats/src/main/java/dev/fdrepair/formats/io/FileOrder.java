@@ -24,7 +24,14 @@ public final class FileOrder {
   private static final CharMatcher ALPHANUMERIC =
       DIGIT.or(CharMatcher.inRange('a', 'z')).or(CharMatcher.inRange('A', 'Z'));
   private static final Pattern BEFORE_FRACTION =
-      Pattern.compile("((:|%3A)\\d\\d|[T_ ]\\d\\d-\\d\\d-\\d\\d|T\\d{6}|\\d{10})\\.\\z");
+      Pattern.compile(
+          "((:|%3A)\\d\\d|[T_ ]\\d\\d[-.]\\d\\d[-.]\\d\\d|(T|\\d\\d[_ -])\\d{6}|\\d{10})\\.\\z");
+  private static final Pattern BEFORE_TIME =
+      Pattern.compile("(19|20)\\d\\d-?\\d\\d-?\\d\\d[T_ -]\\z");
+
+  /** An hour, with or without minutes, seconds and their fraction. */
+  private static final Pattern TIME =
+      Pattern.compile("([01]\\d|2[0-3])([0-5]\\d([0-5]\\d(\\d{3}){0,3})?)?");
 
   /** An unpadded day and the time that follows it, which are two numbers and not one code. */
   private static final Pattern DAY_AND_TIME = Pattern.compile("\\d\\d?T\\d{1,6}Z?");
@@ -106,6 +113,8 @@ public final class FileOrder {
     Set<Integer> timestampLengths = new HashSet<>();
     boolean canBeFractions =
         !paths.isEmpty() && BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
+    boolean areTimes =
+        !paths.isEmpty() && BEFORE_TIME.matcher(paths.getFirst().substring(0, offset)).find();
     for (String path : paths) {
       String digits = readRun(path, offset, DIGIT);
       String code = readRun(path, offset, ALPHANUMERIC);
@@ -114,6 +123,7 @@ public final class FileOrder {
             DAY_AND_TIME.matcher(code).matches() ? digits.length() : code.length(),
             digits.length());
       }
+      areTimes &= digits.isEmpty() || TIME.matcher(digits).matches();
       if (TIMESTAMP.matcher(digits).matches()) {
         timestampLengths.add(digits.length());
       }
@@ -130,6 +140,7 @@ public final class FileOrder {
     return digitCountsByCodeLength.keySet().size() > 1
         && !hasCodes
         && timestampLengths.size() <= 1
+        && !areTimes
         && !canBeFractions;
   }
 

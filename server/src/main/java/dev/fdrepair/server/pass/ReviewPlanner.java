@@ -13,6 +13,7 @@ import dev.fdrepair.client.admin.proto.AcceptRequest;
 import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.admin.proto.RulesVersion;
+import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadRecord;
@@ -204,15 +205,29 @@ final class ReviewPlanner {
     return undo.clearDependencies()
         .addAllDependencies(
             IntStream.rangeClosed(Math.max(1, load.getRulesVersion()), table.getRulesVersion())
-                .mapToObj(version -> admin.readRules(table, version))
-                .flatMap(List::stream)
-                .map(rule ->
-                    LoadUndo.Dependency.newBuilder()
-                        .addAllDeterminant(rule.determinant())
-                        .setDependent(rule.dependent())
-                        .build())
+                .mapToObj(version -> admin.getRulesVersion(tableName, version).getText())
+                .map(text ->
+                    RulesParser.parseRules(
+                        ControllerService.RULES_SOURCE_NAME, text, Schemas.fromTable(table)))
+                .flatMap(
+                    rules -> rules.rules().stream().map(rule -> describeDependency(rule, rules)))
                 .distinct()
                 .toList());
+  }
+
+  private static LoadUndo.Dependency describeDependency(Rule rule, RuleSet rules) {
+    LoadUndo.Dependency.Builder dependency =
+        LoadUndo.Dependency.newBuilder()
+            .addAllDeterminant(rule.determinant())
+            .setDependent(rule.dependent());
+    rule.conditions().forEach(condition -> dependency.addOtherInputs(condition.column()));
+    for (RuleSet.Preference preference : rules.preferences()) {
+      if (preference instanceof RuleSet.PreferLatest latest
+          && latest.column() == rule.dependent()) {
+        dependency.addOtherInputs(latest.timestampColumn()).setPrefersLatest(true);
+      }
+    }
+    return dependency.build();
   }
 
   private static List<DecisionRecord> findDecisions(PassLog log, Set<Long> ids) {

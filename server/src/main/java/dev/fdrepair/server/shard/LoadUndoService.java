@@ -148,7 +148,11 @@ final class LoadUndoService {
             request.getHasDuplicates(),
             request.getDependenciesList().stream()
                 .map(dependency ->
-                    new Dependency(dependency.getDeterminantList(), dependency.getDependent()))
+                    new Dependency(
+                        dependency.getDeterminantList(),
+                        dependency.getDependent(),
+                        dependency.getOtherInputsList(),
+                        dependency.getPrefersLatest()))
                 .toList()));
   }
 

@@ -171,6 +171,9 @@ final class EffectCounter {
       updatedCount++;
       countOverwrittenEdits(replay::getValue, replay.getWrittenColumns(), target);
       countChainCells(replay, source, target);
+      if (replay.hasDeletion() && replay.countSuppliedColumns() < load.columns().cardinality()) {
+        incompleteInsertCount++;
+      }
     }
   }
 
@@ -187,7 +190,7 @@ final class EffectCounter {
         Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
         EventReplay replay = load.replayEvents(actions, source, commitTime, null, tombstone);
         countChainCells(replay, source, null);
-        if (replay.getWrittenColumns().cardinality() < load.columns().cardinality()) {
+        if (replay.countSuppliedColumns() < load.columns().cardinality()) {
           incompleteInsertCount++;
         }
         rows.clear(row);

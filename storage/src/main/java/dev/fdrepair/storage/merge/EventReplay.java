@@ -25,6 +25,9 @@ public final class EventReplay {
   private final int[] files;
   private final BitSet writtenColumns = new BitSet();
 
+  /** Those of {@code writtenColumns} that an event has had a cell for. */
+  private final BitSet suppliedColumns = new BitSet();
+
   /** Returns the cells that no event has written. Null while the key has no row. */
   private @Nullable IntFunction<@Nullable Value> otherCells;
 
@@ -95,6 +98,11 @@ public final class EventReplay {
     return writtenColumns;
   }
 
+  /** Counts the columns for which an event since the last deletion has had a cell. */
+  public int countSuppliedColumns() {
+    return suppliedColumns.cardinality();
+  }
+
   /** Returns the file of a written column. */
   public int getFile(int column) {
     return files[column];
@@ -125,6 +133,7 @@ public final class EventReplay {
       values[cell.column()] = cell.value();
       files[cell.column()] = event.file();
       writtenColumns.set(cell.column());
+      suppliedColumns.set(cell.column());
     }
   }
 
@@ -147,5 +156,6 @@ public final class EventReplay {
     otherCells = null;
     Arrays.fill(values, null);
     writtenColumns.clear();
+    suppliedColumns.clear();
   }
 }

@@ -254,7 +254,7 @@ final class CellRestorer {
   private static boolean followsFrom(CellRewrite rewrite, Dependency dependency, BitSet columns) {
     boolean isVote =
         rewrite.reason() == RewriteReason.VOTE || rewrite.reason() == RewriteReason.RESOLVE;
-    return (dependency.dependent() == rewrite.column() && dependency.hasDeterminantIn(columns))
+    return (dependency.dependent() == rewrite.column() && dependency.hasInputIn(columns))
         || (!isVote
             && dependency.determinant().contains(rewrite.column())
             && columns.get(dependency.dependent()));

@@ -7,8 +7,18 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a rule. */
-public record Dependency(List<Integer> determinant, int dependent) {
+/**
+ * The columns of a rule.
+ *
+ * @param otherInputs those of its conditions, and the time by which it prefers the latest value
+ */
+public record Dependency(
+    List<Integer> determinant, int dependent, List<Integer> otherInputs, boolean prefersLatest) {
+  /** Whether one of {@code columns} decides the row's group, or the effect of its vote. */
+  boolean hasInputIn(BitSet columns) {
+    return hasDeterminantIn(columns) || otherInputs.stream().anyMatch(columns::get);
+  }
+
   boolean hasDeterminantIn(BitSet columns) {
     return determinant.stream().anyMatch(columns::get);
   }

@@ -3,6 +3,7 @@ package dev.fdrepair.storage.undo;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.change.ChangeCodec;
 import dev.fdrepair.storage.change.RowChange;
@@ -84,7 +85,7 @@ public final class SupportCounter {
             .filter(dependency ->
                 isInsert
                     || changedColumns.get(dependency.dependent())
-                    || dependency.hasDeterminantIn(changedColumns))
+                    || dependency.hasInputIn(changedColumns))
             .toList();
     if (dependencies.isEmpty()) {
       return;
@@ -98,8 +99,7 @@ public final class SupportCounter {
         column ->
             loadedValues
                 .computeIfAbsent(
-                    column,
-                    _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time())))
+                    column, _ -> Optional.ofNullable(findLoadedValue(change.key(), row, column)))
                 .orElse(null);
     List<IntFunction<@Nullable Value>> versions = new ArrayList<>(List.of(loadedCells));
     dependencies.stream()
@@ -177,6 +177,21 @@ public final class SupportCounter {
       deletedRows.finish();
     }
     return deletedRows.findChange(PrimaryKey.of(key));
+  }
+
+  /** A history forgets a long value once it is replaced, but the log of that rewrite has it. */
+  private @Nullable Value findLoadedValue(List<Value> key, MergedRow row, int column) {
+    Value value = findValueAt(row, column, load.getCommit().time());
+    if (value != null || !row.getHistory().hasChanges(column)) {
+      return value;
+    }
+    return load.getLaterLogs().stream()
+        .flatMap(later -> later.log().findEntries(key).stream())
+        .filter(entry -> !entry.superseded() && entry.rewrite().column() == column)
+        .findFirst()
+        .map(entry -> entry.rewrite().oldValue())
+        .filter(CellHistory::isTooLong)
+        .orElse(null);
   }
 
   /** Returns the cell's value at the logical {@code time}, as far as its history has it. */

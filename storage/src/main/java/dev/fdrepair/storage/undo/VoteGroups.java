@@ -23,7 +23,8 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
    * A value that has beaten the row's own.
    *
    * @param groupValue see {@link Dependency#hashGroupValue}
-   * @param lead the number of cells by which it outnumbered the row's value
+   * @param lead the number of cells by which it outnumbered the row's value, or 0 if one row's time
+   *     can have decided
    * @param otherCellCount the cells of the group that had another value at the time of the vote
    */
   record Winner(long groupValue, long lead, long otherCellCount) {}
@@ -97,7 +98,7 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
       @Nullable Value loser) {
     return new Winner(
         dependency.hashGroupValue(cells, winner),
-        countVotes(winner) - Math.max(1, countVotes(loser)),
+        dependency.prefersLatest() ? 0 : countVotes(winner) - Math.max(1, countVotes(loser)),
         rewrite.explanation().cellCount() - countVotes(winner));
   }
 

@@ -112,6 +112,24 @@ class AmbiguousEventTest {
         .isOne();
   }
 
+  @Test
+  void keyChangeFailsAlsoIfTheLoadHasDeletedTheNewKey() {
+    fixture.loadRows(List.of("id", "note"), List.of(List.of("B", "other")));
+    LoadRequest request =
+        REQUEST.withDeleteCondition("flag", "true").withUnchangedValue(PLACEHOLDER);
+    var swap =
+        new ListRowSource(
+            List.of("id", "note", "flag"),
+            List.of(
+                List.of("A", "", "true"),
+                List.of("B", "", "true"),
+                List.of("A", PLACEHOLDER, "false"),
+                List.of("B", PLACEHOLDER, "false")));
+
+    assertThatThrownBy(() -> fixture.client.getLoader().loadRows(request, swap, _ -> {}))
+        .hasMessageContainingAll("2 of the inserted rows", "key has changed");
+  }
+
   /** An empty cell of an insert may as well be no value. */
   @Test
   void changedKeyFailsWithAnEmptyPlaceholder() {

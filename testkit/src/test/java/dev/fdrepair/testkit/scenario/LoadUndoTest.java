@@ -309,6 +309,60 @@ class LoadUndoTest {
         "5,a,typo", () -> assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "5,a,A"));
   }
 
+  /** The load changes only the last column, and thereby the rows that vote or the one that wins. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "zip -> city where level = '5' | 2 3",
+        "zip -> city where level = '5' | 2",
+        "zip -> city;prefer latest level for city | 2"
+      })
+  void revertsWhatAConditionOrATimeHasCaused(String rules, String loadedIds) {
+    fixture.loadRows(
+        List.of("id", "zip", "city", "level"), splitRows("1,a,A,5", "2,a,B,1", "3,a,B,1"));
+    fixture.admin.setRules(TABLE, rules.replace(';', '\n') + "\nprotect zip, level");
+    String level = rules.contains("latest") ? "9" : "5";
+    List<List<String>> rows =
+        Splitter.on(' ').splitToStream(loadedIds).map(id -> List.of(id, level)).toList();
+    int load =
+        fixture
+            .client
+            .getLoader()
+            .loadRows(
+                LoadRequest.of(TABLE, List.of(), List.of()),
+                new ListRowSource(List.of("id", "level"), rows),
+                _ -> {})
+            .number();
+    assertThat(repairTable().getStatistics().getRewrites()).isOne();
+
+    undoLoad(load);
+
+    assertThat(readRows()).containsExactly("1,a,A,5", "2,a,B,1", "3,a,B,1");
+  }
+
+  @Test
+  void revertsALongValueWhoseVotersALaterPassHasRewritten() {
+    String suffix = "x".repeat(600);
+    createTable("1,a,A" + suffix);
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int firstLoad = loadFeed(createInserts("B", suffix, 3));
+    repairTable();
+    int secondLoad = loadFeed(createInserts("C", suffix, 9));
+    repairTable();
+
+    undoLoad(secondLoad);
+    undoLoad(firstLoad);
+
+    assertThat(readRows()).containsExactly("1,a,A" + suffix);
+  }
+
+  private static String[] createInserts(String city, String suffix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> city + index + ",a," + city + suffix + ",c")
+        .toArray(String[]::new);
+  }
+
   @Test
   void correctedFeedLoadsWithTheIdAndTheSequenceValuesOfTheUndoneOne() {
     createTable("1,1,A");
