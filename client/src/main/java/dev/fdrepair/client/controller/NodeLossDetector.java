@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Ends the calls to a lost node, whose work another node can repeat. A node is lost if it does not
- * answer a probe, and all shards of which it has a replica have other leaders. A slow node keeps
- * its shards, so load alone ends no call. Thread-safe.
+ * answer a probe, all shards of which it has a replica have other leaders, and its process does not
+ * run. A slow node hands over its leaders too, so only the last condition tells it from a lost one.
+ * Thread-safe.
  */
 public final class NodeLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeLossDetector.class);
@@ -34,8 +35,12 @@ public final class NodeLossDetector {
   private static final Method<LeaderProbe, LeaderClaim> PROBE =
       LeaderRouter.PROBE_LEADER.withTrafficClass(TrafficClass.BULK);
 
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(1_500);
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1_500);
+
+  /** The threads for interactive requests answer within this time, also on a starved machine. */
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(6);
 
   /** For this long after the other leaders were found, a short silence confirms the loss. */
   private static final Duration VERDICT_LIFETIME = Duration.ofSeconds(10);
@@ -69,6 +74,30 @@ public final class NodeLossDetector {
 
   private CompletableFuture<LeaderClaim> probeNode(int nodeId, int group, Duration timeout) {
     return transport.call(nodeId, PROBE, LeaderProbe.newBuilder().setGroup(group).build(), timeout);
+  }
+
+  /** Yields whether {@code nodeId} answers over the connection of a load within {@code timeout}. */
+  public CompletableFuture<Boolean> checkConnection(int nodeId, Duration timeout) {
+    return probeNode(nodeId, ShardMap.CONTROLLER_GROUP, timeout)
+        .handle((_, failure) -> failure == null);
+  }
+
+  /** The kernel answers for a paused process too, which only its own silence shows. */
+  private CompletableFuture<Boolean> confirmLoss(int nodeId) {
+    CompletableFuture<Boolean> isListening =
+        transport.probeHost(nodeId, PROBE_TIMEOUT).handle((_, failure) -> failure == null);
+    var probe = LeaderProbe.newBuilder().setGroup(ShardMap.CONTROLLER_GROUP).build();
+    Supplier<CompletableFuture<Boolean>> isPaused =
+        () ->
+            transport
+                .call(nodeId, LeaderRouter.PROBE_LEADER, probe, PAUSE_TIMEOUT)
+                .handle((_, failure) -> failure != null);
+    return haveOtherLeaders(nodeId)
+        .thenCompose(isReplaced ->
+            isReplaced
+                ? isListening.thenCompose(
+                    listens -> listens ? isPaused.get() : CompletableFuture.completedFuture(true))
+                : CompletableFuture.completedFuture(false));
   }
 
   /** The shards that prefer the node come first, and the search ends at one that it may lead. */
@@ -115,6 +144,7 @@ public final class NodeLossDetector {
     private boolean isChecking;
     private boolean hasAnswered;
     private volatile boolean isLost;
+    private long answerNanos;
     private long verdictNanos;
 
     NodeWatch(int nodeId) {
@@ -127,6 +157,7 @@ public final class NodeLossDetector {
         calls.add(abort);
         if (!isChecking) {
           isChecking = true;
+          hasAnswered = false;
           scheduleCheck();
         }
       }
@@ -137,13 +168,16 @@ public final class NodeLossDetector {
       calls.remove(abort);
       if (hasSucceeded) {
         hasAnswered = true;
+        answerNanos = scheduler.getNanoTime();
         isLost = false;
       }
     }
 
     private synchronized void scheduleCheck() {
+      long silentNanos = hasAnswered ? scheduler.getNanoTime() - answerNanos : 0;
+      long delayNanos = isLost ? 0 : Math.max(0, CHECK_INTERVAL.toNanos() - silentNanos);
       hasAnswered = false;
-      scheduler.schedule(isLost ? Duration.ZERO : CHECK_INTERVAL, this::checkNode);
+      scheduler.schedule(Duration.ofNanos(delayNanos), this::checkNode);
     }
 
     private void checkNode() {
@@ -163,12 +197,10 @@ public final class NodeLossDetector {
           probeNode(
                   nodeId,
                   ShardMap.CONTROLLER_GROUP,
-                  isConfirmation ? CONFIRMATION_TIMEOUT : PROBE_TIMEOUT)
+                  isConfirmation ? CONFIRMATION_TIMEOUT : FIRST_PROBE_TIMEOUT)
               .thenApply(_ -> false)
               .exceptionallyCompose(_ ->
-                  isConfirmation
-                      ? CompletableFuture.completedFuture(true)
-                      : haveOtherLeaders(nodeId));
+                  isConfirmation ? CompletableFuture.completedFuture(true) : confirmLoss(nodeId));
       Futures.onCompletion(
           loss,
           (isSilent, failure) -> {

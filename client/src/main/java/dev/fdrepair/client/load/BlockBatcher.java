@@ -16,6 +16,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the partly filled blocks with which the splits of one process end. A feed on 400 nodes has
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * several loads. Thread-safe.
  */
 public final class BlockBatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockBatcher.class);
+
   /** Blocks are held until the mean request has this size. */
   private static final int MIN_BATCH_BYTES = 64 << 10;
 
@@ -145,6 +149,9 @@ public final class BlockBatcher {
     Futures.onCompletion(
         end,
         (_, failure) -> {
+          if (failure != null) {
+            LOGGER.info("Node {} has not taken a batch: {}", batch.nodeId(), failure.getMessage());
+          }
           batch.blocks().forEach(block -> completeBlock(block, failure));
           synchronized (this) {
             unacknowledgedBytes -= batch.byteCount();
@@ -158,6 +165,9 @@ public final class BlockBatcher {
     return leaders
         .callNode(block.nodeId(), LoadMethods.APPEND_BLOCK, block.request())
         .handle((_, failure) -> {
+          if (failure != null) {
+            LOGGER.info("Node {} has refused a block: {}", block.nodeId(), failure.getMessage());
+          }
           completeBlock(block, failure);
           return true;
         });

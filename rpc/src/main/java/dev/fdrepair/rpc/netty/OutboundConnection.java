@@ -45,7 +45,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   /**
    * All nodes have a connection for passes to a busy node, and would add their handshakes to its
-   * load at once. So such a connection gets this many probes if the node's machine answers.
+   * load at once. So such a connection gets this many probes if the node's machine answers. So does
+   * the handshake of a bulk connection, of which a load opens one between all nodes.
    */
   private static final int MAX_UNANSWERED_PROBES_OF_BUSY_NODE = 35;
 
@@ -268,12 +269,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (isClosed() || (state == State.OPEN && !hasUnansweredWrite && pendingCalls.isEmpty())) {
       return;
     }
-    if (unansweredProbeCount == PROBES_BEFORE_HOST_PROBE
-        && route.trafficClass() == TrafficClass.PASS) {
+    boolean awaitsBusyNode =
+        route.trafficClass() == TrafficClass.PASS
+            || (route.trafficClass() == TrafficClass.BULK && state != State.OPEN);
+    if (unansweredProbeCount == PROBES_BEFORE_HOST_PROBE && awaitsBusyNode) {
       isHostRunning = false;
       hostProber.apply(HOST_PROBE_TIMEOUT).thenRun(() -> isHostRunning = true);
     }
-    int maxProbeCount = isHostRunning ? MAX_UNANSWERED_PROBES_OF_BUSY_NODE : MAX_UNANSWERED_PROBES;
+    int maxProbeCount =
+        awaitsBusyNode && isHostRunning
+            ? MAX_UNANSWERED_PROBES_OF_BUSY_NODE
+            : MAX_UNANSWERED_PROBES;
     if (unansweredProbeCount >= maxProbeCount) {
       close("no answer for " + PROBE_INTERVAL.multipliedBy(maxProbeCount).toSeconds() + " s");
     } else if (unansweredProbeCount++ > 0) {

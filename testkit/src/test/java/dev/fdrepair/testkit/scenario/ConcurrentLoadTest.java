@@ -20,6 +20,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +110,21 @@ class ConcurrentLoadTest {
 
     assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
     assertThat(countCommits()).isOne();
+  }
+
+  @Test
+  void blocksThatTimeOutOnLiveNodesAreSentAgainWithoutAnotherRead() {
+    SimulatedNetwork network = fixture.simulation.getNetwork();
+    network.setRequestDelays(
+        method -> Duration.ofMinutes(method.equals("load.append_batch") ? 5 : 0));
+    List<CompletableFuture<LoadResult>> loads = startFeeds(1, Duration.ZERO);
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    network.setRequestDelays(_ -> Duration.ZERO);
+
+    var _ = awaitAll(loads);
+
+    assertThat(readCount).hasValue(1);
+    assertFeedCount(1);
   }
 
   @Test
