@@ -276,6 +276,7 @@ public final class Node implements AutoCloseable {
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
     NodeStatus.Builder status =
         NodeStatus.newBuilder()
+            .setYieldsLeaders(workers.getSlowdown().isSlow())
             .setId(options.getNodeId())
             .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
             .setPid(options.processId())

@@ -21,7 +21,7 @@ final class RebalanceProgresses {
 
   /**
    * The result waits for a node that is joining or may be restarting, but not for one that is lost,
-   * * slow or in maintenance.
+   * slow or in maintenance.
    *
    * @param isReached whether a group's members are those of its placement
    * @param keepsLeaders whether leaders stay where they are, because an operation is open
@@ -34,9 +34,13 @@ final class RebalanceProgresses {
       boolean keepsLeaders) {
     RebalanceProgress.Builder progress = RebalanceProgress.newBuilder();
     Set<Integer> availableNodes = new HashSet<>();
+    Set<Integer> yieldingNodes = new HashSet<>();
     for (NodeStatus status : statuses) {
       int nodeId = status.getId();
       NodeHealth health = healthFunction.apply(status);
+      if (status.getYieldsLeaders()) {
+        yieldingNodes.add(nodeId);
+      }
       if (shardMap.getState(nodeId) == NodeState.LEAVING) {
         progress.addLeavingNodeIds(nodeId);
       } else if (shardMap.isJoining(nodeId)) {
@@ -70,6 +74,7 @@ final class RebalanceProgresses {
       boolean hasFinalLeader =
           keepsLeaders
               || !availableNodes.contains(nodes.getFirst())
+              || yieldingNodes.contains(nodes.getFirst())
               || leadersByGroup.containsEntry(group, nodes.getFirst());
       boolean isSettled =
           remainingCount == 0

@@ -79,6 +79,14 @@ class SlowdownTest {
     assertThat(listNodesWithoutLeaders()).containsExactly(1, 4);
   }
 
+  @Test
+  void resizeDoesNotWaitForTheLeadersOfSlowNodes() {
+    var _ = runPass(Map.of(1, 800, 4, 800), false);
+
+    assertThat(listNodesWithoutLeaders()).containsExactly(1, 4);
+    assertThat(fixture.getRebalanceProgress().getIsComplete()).isTrue();
+  }
+
   /** A step takes 200 ms on the other nodes. */
   private Pass runPass(Map<Integer, Integer> stepMillisByNode, boolean allowsMoves) {
     fixture.setStepMillis(node -> stepMillisByNode.getOrDefault(node, 200));
