@@ -12,6 +12,6 @@ One gets the other's street, zip, city and state. So it is for `unknown`, `000-0
 
 **Fix.** `Group.findAbsentKeyColumn` tests each cell of the key. A frequent category, such as the plan `Unknown` beside a tier, stays a real part of it.
 
-**Cost.** If `N/A` is a real part of a composite key in a column of many values, such as the unit of an address, a conflicting row loses a key cell instead of its wrong dependent.
+**Cost.** If `N/A` is a real part of a composite key in a column of [over 128 values](usual-marker-in-composite-key-erased.md), a conflicting row loses that cell instead of its wrong dependent.
 
 **Test.** `WrongRepairTest.markerInACompositeKeyMergesNoAddresses`.

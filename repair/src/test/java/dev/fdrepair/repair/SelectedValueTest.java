@@ -273,6 +273,69 @@ class SelectedValueTest {
     assertRecord(ownerRows, owner);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"prefer latest day for last, email", TRUST})
+  void correctionOfAnAcceptedTypoWins(String directive) {
+    createTable(directive);
+    Map<String, String> record =
+        with(drawOldCustomer(), "last", "Kowalski", "email", "ann.kowalski@example.com");
+    Map<String, String> other = drawOldCustomer();
+    for (int index = 0; index < 10; index++) {
+      customers.addRows(2, with(drawOldCustomer(), "email", "ann.lee" + index + "@example.con"));
+    }
+    List<Integer> rows = customers.addRows(2, with(record, "last", "Kowalsk"));
+    List<Integer> otherRows =
+        customers.addRows(2, with(other, "email", getCell(other, "email").replace("com", "con")));
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.LOAD, rows.getFirst(), "feed", "HQ");
+    customers.writeCells(CellOrigin.LOAD, otherRows.getFirst(), "feed", "HQ");
+    writeRecord(rows.getFirst(), record);
+    writeRecord(otherRows.getFirst(), other);
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+    assertRecord(otherRows, other);
+  }
+
+  @Test
+  void typoBesideANewPhoneLoses() {
+    createTable(LATEST);
+    customers.table.setRules(
+        "customer -> first, last, birth, email, phone", "phone -> street, zip", LATEST);
+    Map<String, String> record = with(drawOldCustomer(), "street", "6081 Maple Dr");
+    List<Integer> rows = customers.addRows(4, record);
+    customers.table.runPass();
+    record = with(record, "phone", "617-555-0142");
+    writeRecord(rows.getFirst(), with(record, "street", "6081 Maplee Dr"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void cityConfirmsANewZipBesideAWrongState() {
+    var table =
+        new VersionedTable(
+            "customer zip city state day",
+            "customer -> zip",
+            "zip -> city, state",
+            "prefer latest day for zip, city, state");
+    table.addRows(
+        1200,
+        row ->
+            "C%d %d Town%d S%d 2026-03-01"
+                .formatted(row / 2, 10_000 + row / 12 * 731, row / 12 * 37, row / 300));
+    table.runPass();
+    table.writeCells(CellOrigin.LOAD, 0, "zip=46550 city=Town1850 state=Ohio day=2027-01-02");
+
+    table.runPass();
+
+    assertThat(List.of(table.getRow(0), table.getRow(1), table.getRow(600)))
+        .allMatch(row -> row.contains("46550 Town1850 S2"));
+  }
+
   @Test
   void newCustomerWithAWrongPhoneMovesNoHousehold() {
     createTable(LATEST);

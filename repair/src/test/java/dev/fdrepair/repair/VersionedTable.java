@@ -151,6 +151,19 @@ public final class VersionedTable {
     });
   }
 
+  /** Sets cells of several rows, by column name, in one load. */
+  void loadRows(Map<Integer, Map<String, String>> cellsByRow) {
+    time += WRITE_INTERVAL_MILLIS;
+    cellsByRow.forEach((row, cells) ->
+        cells.forEach((column, cell) ->
+            changeCell(
+                row,
+                schema.columnNames().indexOf(column),
+                parseCell(cell),
+                CellOrigin.LOAD,
+                time)));
+  }
+
   int getRuleCount() {
     return rules.rules().size();
   }

@@ -4,6 +4,7 @@ import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
 import static dev.fdrepair.repair.CustomerTable.NULL;
 import static dev.fdrepair.repair.CustomerTable.getCell;
 import static dev.fdrepair.repair.CustomerTable.with;
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -162,6 +163,113 @@ class WrongRepairTest {
     assertThat(expectedByRow)
         .allSatisfy((row, expected) ->
             assertThat(customers.table.getCell(row, column)).isEqualTo(expected));
+  }
+
+  @Test
+  void usualMarkerInACompositeKeyKeepsItsRows() {
+    var table = new VersionedTable("street unit rating", "street, unit -> rating");
+    table.addRows(
+        1500,
+        row ->
+            "Road%d %s %s"
+                .formatted(
+                    row / 5,
+                    row / 5 % 2 == 0 ? "N/A" : "U" + row / 10 % 30,
+                    row / 5 % 3 == 0 ? "Masonry" : "Frame"));
+    table.addRows("Road0 N/A Masxnry");
+
+    table.runPass();
+
+    assertThat(table.getRow(1500)).isEqualTo("Road0 N/A Masonry");
+  }
+
+  @Test
+  void moveWithoutAnEmailKeepsItsId() {
+    var customers = new CustomerTable(0, "customer -> email, phone, street");
+    customers.addHouseholds(400, 0);
+    Map<String, String> record = customers.drawCustomer();
+    customers.addRows(2, record);
+    Map<String, String> moved =
+        with(record, "email", NULL, "phone", "617-555-0142", "street", STREET);
+
+    assertThat(repairCell(customers, customers.addRows(1, moved).getFirst(), "customer"))
+        .isEqualTo(getCell(record, "customer"));
+  }
+
+  @Test
+  void newUnitInMostRowsIsAChange() {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    Map<Integer, String> streetsByRow = new HashMap<>();
+    Map<Integer, String> expectedByRow = new HashMap<>();
+    for (int index = 0; index < 12; index++) {
+      String building = customers.drawStreet();
+      List<Integer> rows =
+          customers.addRows(8, with(customers.drawCustomer(), "street", building + " Apt 26"));
+      rows.subList(0, 7).forEach(row -> streetsByRow.put(row, building + " Apt 14"));
+      expectedByRow.put(rows.getLast(), building + " Apt 14");
+    }
+    customers.table.runPass();
+    customers.table.loadCells("street", streetsByRow);
+
+    customers.table.runPass();
+
+    assertThat(expectedByRow)
+        .allSatisfy((row, expected) ->
+            assertThat(customers.table.getCell(row, "street")).isEqualTo(expected));
+  }
+
+  @Test
+  void moveWithATypoInOneRowKeepsItsZip() {
+    assertMovesAreWhole(173);
+  }
+
+  @Test
+  void manyMovesToOneSimilarZipKeepIt() {
+    expectFailure("to contain", () -> assertMovesAreWhole(0));
+  }
+
+  /** Moves three of five rows of 24 customers, whose old zips are {@code zipDistance} apart. */
+  private static void assertMovesAreWhole(int zipDistance) {
+    CustomerTable customers = createTable(PHONE_RULE, "");
+    Map<Integer, Map<String, String>> cellsByRow = new HashMap<>();
+    Map<Integer, List<List<String>>> addressesByRow = new HashMap<>();
+    for (int index = 0; index < 24; index++) {
+      String prefix = Integer.toString(5000 + zipDistance * index);
+      Map<String, String> record =
+          with(customers.drawCustomer(), "zip", prefix + 1, "city", "Dover");
+      List<Integer> rows = customers.addRows(5, record);
+      String street = customers.drawStreet();
+      for (int row : rows.subList(0, 3)) {
+        String cell = row == rows.getFirst() ? street + "x" : street;
+        cellsByRow.put(row, Map.of("street", cell, "zip", prefix + 2));
+      }
+      addressesByRow.put(
+          rows.getLast(),
+          List.of(List.of(getCell(record, "street"), prefix + 1), List.of(street, prefix + 2)));
+    }
+    customers.table.runPass();
+    customers.table.loadRows(cellsByRow);
+
+    customers.table.runPass();
+
+    assertThat(addressesByRow)
+        .allSatisfy((row, addresses) ->
+            assertThat(addresses).contains(customers.getCells(row, List.of("street", "zip"))));
+  }
+
+  @Test
+  void repeatedEditOfARareZipIsKept() {
+    CustomerTable customers = createTable("", "");
+    Map<String, String> record = customers.drawCustomer();
+    String zip = getCell(record, "zip").substring(0, 4) + '7';
+    List<Integer> rows = customers.addRows(2, record);
+    for (int count = 0; count < 2; count++) {
+      customers.table.runPass();
+      assertThat(customers.table.getCell(rows.getFirst(), "zip")).isEqualTo(getCell(record, "zip"));
+      customers.writeCells(CellOrigin.EDIT, rows.getFirst(), "zip", zip);
+    }
+
+    assertThat(repairCell(customers, rows.getLast(), "zip")).isEqualTo(zip);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
+import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,11 +31,13 @@ final class MisplacedRows {
   private static final int MAX_HOUSEHOLD_ROW_COUNT = 24;
 
   private final RuleIndex rules;
+  private final TableSample sample;
 
   /** The key columns whose changes mostly come with the dependents of the new key. */
   private final BitSet maintainedKeys = new BitSet();
 
-  MisplacedRows(RuleIndex rules) {
+  MisplacedRows(RuleIndex rules, TableSample sample) {
+    this.sample = sample;
     this.rules = rules;
   }
 
@@ -176,6 +179,28 @@ final class MisplacedRows {
         && Long.bitCount(own.support().entityMask()) == 1
         && Long.bitCount(other.support().entityMask()) <= MAX_HOUSEHOLD_ENTITY_COUNT
         && (own.support().entityMask() & other.support().entityMask()) == 0;
+  }
+
+  /**
+   * Whether another dependent shows that the row's key is right, so that its cell in {@code
+   * violation} is the error. That dependent agrees with the group, and was written with the key or
+   * says more, as a city does beside a state.
+   */
+  boolean isKeyConfirmed(ViolatingRow row, Violation violation) {
+    Group group = violation.getGroup();
+    double entropy = sample.getModel(violation.getColumn()).getEntropy();
+    for (int column : rules.getDependents(group.getDeterminant())) {
+      Value value = row.getValue(column);
+      if (column != violation.getColumn()
+          && value != null
+          && group.countRows(column, value)
+              > group.countRows(violation.getColumn(), row.getValue(violation.getColumn()))
+          && (row.getTimeline().findPreviousValue(column) != null
+              || sample.getModel(column).getEntropy() > entropy)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a directive may select a key that the row's cell in {@code violation} contradicts. */

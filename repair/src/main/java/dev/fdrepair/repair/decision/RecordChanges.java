@@ -123,11 +123,15 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
         && SharedValues.mayBeExclusive(errors.getValueModel(column), errors.getValueModel(key));
   }
 
-  /** Whether one write since the last pass has brought the values of both sides. */
+  /**
+   * Whether one write since the last pass has brought the values of both sides. One of several
+   * loaded rows may have a typo in either.
+   */
   static boolean isSameWrite(Violation.@Nullable Side left, Violation.@Nullable Side right) {
     return left != null
         && right != null
-        && left.support().minRowHash() == right.support().minRowHash()
+        && (left.support().minRowHash() == right.support().minRowHash()
+            || Math.min(left.support().loadedRowCount(), right.support().loadedRowCount()) > 1)
         && getWriteTime(left.support()) != Recency.NONE
         && getWriteTime(left.support()) == getWriteTime(right.support());
   }

@@ -199,7 +199,9 @@ final class RowEvaluation {
         row.rejectCell(column);
       }
       int key = misplacedRows.findWrongKey(row, violation);
-      if (key != RuleIndex.NONE) {
+      if (key != RuleIndex.NONE && misplacedRows.isKeyConfirmed(row, violation)) {
+        row.rejectCell(column);
+      } else if (key != RuleIndex.NONE) {
         row.rejectCell(key);
         misplacedViolations = new ArrayList<>(misplacedViolations);
         misplacedViolations.add(violation);
@@ -277,6 +279,14 @@ final class RowEvaluation {
             conflict ->
                 conflict.column() == column
                     && SelectedValues.isOtherEntitysValue(conflict.own().support()));
+  }
+
+  /**
+   * Whether the row's search keeps an edit that a client has repeated. The conflicting rows do not
+   * know that, so their leads must not outvote it.
+   */
+  boolean keepsConfirmedEdit(int index) {
+    return leads[index] > 0 && row.getTimeline().isConfirmedEdit(conflicts.get(index).column());
   }
 
   private static boolean isWithTiedDefault(Conflict conflict) {

@@ -160,7 +160,6 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
         && !support.isDegraded()
         && !other.support().isDegraded()
         && !other.support().isPinned()
-        && !other.support().hasOnlyMovedRows()
         && NullMarkers.isRealValue(rules.getTable(), column, side.value());
   }
 
@@ -185,7 +184,9 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
         && SequenceValue.tryParse(original).isPresent()) {
       return false;
     }
-    if (ValueSimilarity.restoresSpelling(value, original)) {
+    Group group = violation.getGroup();
+    if (ValueSimilarity.restoresSpelling(value, original)
+        || (group.isSpelledOut(rules, value) && !group.isSpelledOut(rules, original))) {
       return false;
     }
     if (isOtherFormat(column, value, original)) {

@@ -245,7 +245,7 @@ final class VoteAggregator implements AutoCloseable {
                 conflict.own().value(),
                 Math.round(lead * LEAD_SCALE),
                 evaluation.getRow().hashPrimaryKey(),
-                evaluation.outranksDefault(index),
+                evaluation.outranksDefault(index) || evaluation.keepsConfirmedEdit(index),
                 evaluation.awaitsRelease(index)));
       }
     }

@@ -23,6 +23,8 @@ public final class ValueDomain {
 
   private static final int MAX_CATEGORY_COUNT = 16;
   private static final int MIN_CATEGORY_CELL_COUNT = 8;
+  private static final int MAX_FEW_VALUE_COUNT = 128;
+  private static final int MIN_FEW_VALUE_REPETITIONS = 4;
 
   /** A category is at most so many times rarer than the column's average one. */
   private static final int MAX_CATEGORY_RARITY = 4;
@@ -95,7 +97,11 @@ public final class ValueDomain {
   /** Whether most values have as many cells as a category needs. */
   private final boolean hasFrequentValues;
 
+  /** Whether the values are too few, and too often repeated, to identify anybody. */
+  private final boolean hasFewValues;
+
   private ValueDomain() {
+    hasFewValues = false;
     hasFrequentValues = false;
     hasAlphanumerics = false;
     hasNoTags = false;
@@ -128,6 +134,7 @@ public final class ValueDomain {
     int untaggedCount = 0;
     int shortCount = 0;
     int dateCount = 0;
+    int cellCount = 0;
     boolean hasLeadingZero = false;
     for (Value value : values) {
       if (NullMarkers.resemblesMarker(value)) {
@@ -145,10 +152,12 @@ public final class ValueDomain {
       shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
       hasLeadingZero |=
           valueDigitCount == value.getLength() && valueDigitCount > 1 && beginsWith(value, '0');
+      cellCount += cellCounts.applyAsInt(value);
       dateCount += isDate(value) ? 1 : 0;
       formats.add(hashFormat(value));
     }
     int count = formats.size();
+    hasFewValues = count <= MAX_FEW_VALUE_COUNT && cellCount >= MIN_FEW_VALUE_REPETITIONS * count;
     codeFormat = findCodeFormat(formats.toLongArray());
     isCode =
         codeFormat != NO_FORMAT
@@ -236,6 +245,11 @@ public final class ValueDomain {
   /** Whether {@code value} is a frequent one of the column's few values. */
   public boolean isCategory(Value value) {
     return categories.contains(value);
+  }
+
+  /** Whether the column has few values, as units and options do, and no identifiers. */
+  public boolean hasFewValues() {
+    return hasFewValues;
   }
 
   /** Whether most values have many rows, as categories do, however many values there are. */

@@ -320,6 +320,7 @@ public final class EntitySeparation {
     int key = rules.getKeyColumns(group.getDeterminant())[0];
     return shared.isEmpty()
         ? differenceCount + missing.size() >= MIN_DIFFERENCE_COUNT
+            && differenceCount >= MIN_HOUSEHOLD_DIFFERENCE_COUNT
             && (missing.isEmpty()
                 || agreement.measureInformation(
                         row, row, group, countOwnRows(row, group, identifiers))

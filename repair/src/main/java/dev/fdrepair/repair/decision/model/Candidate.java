@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import java.util.ArrayList;
@@ -501,15 +502,9 @@ public final class Candidate implements RowCells {
           || row.hasException(column)) {
         continue;
       }
-      // The newest value of a violated group may yet be rejected, so the row waits for its vote.
-      if (reference == null
-          && rules.prefersLatest(column)
-          && group.getSummary().getColumn(column).distinctCount() > 1
-          && group.countRows(column, group.getPluralityValue(column)) == 1) {
-        continue;
-      }
       Value expected = reference != null ? reference : group.getPluralityValue(column);
-      if (!Objects.equals(expected, getValue(column))) {
+      if (!Objects.equals(expected, getValue(column))
+          && (reference != null || !awaitsVote(group, column, expected))) {
         Support own =
             row.withCellHistory(
                 getKeyRepair(move.determinant()).support(), move.determinant(), column);
@@ -524,6 +519,16 @@ public final class Candidate implements RowCells {
                 false));
       }
     }
+  }
+
+  /** One row's newest value may yet be rejected as a typo, so an entering row waits for a vote. */
+  private boolean awaitsVote(Group group, int column, @Nullable Value newest) {
+    if (!rules.prefersLatest(column) || group.countRows(column, newest) != 1) {
+      return false;
+    }
+    Value value = getValue(column);
+    return group.getSummary().getColumn(column).distinctCount() > 1
+        || (value != null && newest != null && ValueSimilarity.isSpellingVariant(newest, value));
   }
 
   /** Finds the groups that the row stays in and in which further rows hold the old value. */

@@ -50,11 +50,11 @@ public final class Group {
 
   /**
    * A marker is a real key if it is a frequent category, such as the plan Unknown, or has the form
-   * of its column's codes, such as 00000, and many rows agree on all its dependents. A category is
-   * always a real part of a composite key.
+   * of its column's codes, such as 00000, and many rows agree on all its dependents. In a column of
+   * few values, such as the unit of an address, it is always a real part of a composite key.
    */
   private boolean isConfirmedKey(ValueDomain domain, Value value) {
-    if (domain.isCategory(value) && key.values().size() > 1) {
+    if (key.values().size() > 1 && (domain.isCategory(value) || domain.hasFewValues())) {
       return true;
     }
     boolean isUsual =
