@@ -11,6 +11,8 @@ Without a unique column, an integer and the same integer with an affix are paire
 so the pairs must differ at most a quarter as often as two arbitrary sampled rows, which must predict at least 8 differences.
 
 A feed that also changed most rows still passed. One agreeing column now suffices, and so do the numbers alone: a second scan looks for each number's neighbor, which shows how often a pair arises by chance.
+The first version probed only n + 1 and compared a column with arbitrary rows. A tester showed that it refused a second region with the same check digits, or the same range of numbers for each product.
+The probes now cover the next ten numbers, and a column in which they agree is no evidence (`secondRegionMayShareCheckDigitsAndRangesOfNumbers`).
 
 **Still open.** With consecutive numbers and no agreeing column, the input is that of a new region, byte for byte. Refusing both would stop every table with integer keys that gets a second source with a prefix.
 

@@ -3,13 +3,15 @@ package dev.fdrepair.client.load;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.client.load.proto.InsertedRow;
+import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest.ComparedColumn;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse.Match;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,21 +42,80 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
   /** The share of neighboring numbers that may be stored, relative to that of the sample's own. */
   private static final double MAX_NEIGHBOR_RATIO = 0.25;
 
+  /**
+   * The share of neighbors that may agree with a sampled row in a column that counts as evidence.
+   */
+  private static final double MAX_SHARED_RATIO = 0.75;
+
+  private static final int MAX_PROBED_COUNT = 100;
+  private static final int PROBE_COUNT = 11;
   private static final Pattern NUMBER = Pattern.compile("\\d+");
 
   /**
    * Returns the pairs that are near duplicates.
    *
-   * @param pairCounter returns how many of some other keys have a pair
+   * @param pairFinder returns the pairs of some other keys
    */
   List<Match> selectNearDuplicates(
-      List<ComparedColumn> repeatingColumns, ToLongFunction<List<List<String>>> pairCounter) {
-    List<List<ComparedColumn>> columnSets = new ArrayList<>(List.of(repeatingColumns));
-    repeatingColumns.forEach(column -> columnSets.add(List.of(column)));
-    return columnSets.stream()
-        .flatMap(columns -> findEqualPairs(columns).stream())
-        .findFirst()
-        .orElseGet(() -> haveSparseNumbers(pairCounter) ? pairs : List.of());
+      List<ComparedColumn> repeatingColumns,
+      Function<NearDuplicateRequest.Builder, List<Match>> pairFinder) {
+    Optional<List<Match>> equalPairs = findEqualPairs(repeatingColumns);
+    long pairCount = NearDuplicateCheck.countRows(pairs);
+    if (equalPairs.isPresent() || pairCount < MIN_PAIR_COUNT) {
+      return equalPairs.orElse(List.of());
+    }
+    List<KeyNumber> numbers = pairs.stream().flatMap(pair -> findNumber(pair).stream()).toList();
+    BigInteger step =
+        numbers.stream()
+            .map(number -> number.getValue().subtract(numbers.getFirst().getValue()))
+            .reduce(BigInteger.ZERO, BigInteger::gcd);
+    if (step.signum() == 0) {
+      return List.of();
+    }
+    List<KeyNumber> probed = numbers.subList(0, Math.min(numbers.size(), MAX_PROBED_COUNT));
+    List<Match> neighbors = pairFinder.apply(createProbes(probed, step, repeatingColumns));
+    for (ComparedColumn column : repeatingColumns) {
+      // A column that neighbors share too, such as the product of a range of numbers, proves
+      // nothing.
+      long sharedCount =
+          neighbors.stream()
+              .filter(match -> match.getEqualColumnsList().contains(column.getColumn()))
+              .count();
+      Optional<List<Match>> columnPairs = findEqualPairs(List.of(column));
+      if (columnPairs.isPresent() && sharedCount <= MAX_SHARED_RATIO * neighbors.size()) {
+        return columnPairs.get();
+      }
+    }
+    long denseCount =
+        neighbors.stream().mapToInt(match -> match.getSample() / PROBE_COUNT).distinct().count();
+    boolean areSparse =
+        denseCount <= MAX_NEIGHBOR_RATIO * probed.size() * pairCount / sample.size();
+    return areSparse && 2 * pairCount >= sample.size() ? pairs : List.of();
+  }
+
+  /**
+   * Asks for the next number in the common {@code step}, and for the next ten, of which one follows
+   * if the last digit is a check digit. Each probe has the cells of its sampled row.
+   */
+  private static NearDuplicateRequest.Builder createProbes(
+      List<KeyNumber> numbers, BigInteger step, List<ComparedColumn> columns) {
+    NearDuplicateRequest.Builder request = NearDuplicateRequest.newBuilder();
+    for (KeyNumber number : numbers) {
+      BigInteger nextTen =
+          number.getValue().divide(BigInteger.TEN).add(BigInteger.ONE).multiply(BigInteger.TEN);
+      request.addAllKeyCells(number.replaceValue(number.getValue().add(step)));
+      for (int digit = 0; digit < PROBE_COUNT - 1; digit++) {
+        request.addAllKeyCells(number.replaceValue(nextTen.add(BigInteger.valueOf(digit))));
+      }
+    }
+    for (ComparedColumn column : columns) {
+      List<Long> hashes = new ArrayList<>();
+      numbers.forEach(number ->
+          hashes.addAll(Collections.nCopies(PROBE_COUNT, column.getCellHashes(number.sample))));
+      request.addRepeatingColumns(
+          ComparedColumn.newBuilder().setColumn(column.getColumn()).addAllCellHashes(hashes));
+    }
+    return request;
   }
 
   /**
@@ -81,25 +142,6 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
         : Optional.empty();
   }
 
-  /**
-   * Whether the table has the numbers of the sample, but seldom the next ones in their common step.
-   */
-  private boolean haveSparseNumbers(ToLongFunction<List<List<String>>> pairCounter) {
-    long pairCount = NearDuplicateCheck.countRows(pairs);
-    if (pairCount < MIN_PAIR_COUNT || 2 * pairCount < sample.size()) {
-      return false;
-    }
-    List<KeyNumber> numbers = pairs.stream().flatMap(pair -> findNumber(pair).stream()).toList();
-    BigInteger step =
-        numbers.stream()
-            .map(number -> number.getValue().subtract(numbers.getFirst().getValue()))
-            .reduce(BigInteger.ZERO, BigInteger::gcd);
-    return step.signum() > 0
-        && pairCounter.applyAsLong(
-                numbers.stream().map(number -> number.createNeighbor(step)).toList())
-            <= MAX_NEIGHBOR_RATIO * numbers.size() * pairCount / sample.size();
-  }
-
   private Optional<KeyNumber> findNumber(Match pair) {
     List<String> key = sample.get(pair.getSample()).getKeyList();
     return IntStream.range(0, key.size())
@@ -109,21 +151,20 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
             NUMBER
                 .matcher(key.get(index))
                 .results()
-                .map(digits -> new KeyNumber(key, index, digits)))
+                .map(digits -> new KeyNumber(pair.getSample(), key, index, digits)))
         .findFirst();
   }
 
-  private record KeyNumber(List<String> key, int cellIndex, MatchResult digits) {
+  private record KeyNumber(int sample, List<String> key, int cellIndex, MatchResult digits) {
     BigInteger getValue() {
       return new BigInteger(digits.group());
     }
 
-    List<String> createNeighbor(BigInteger step) {
+    List<String> replaceValue(BigInteger value) {
       String cell = key.get(cellIndex);
       List<String> neighbor = new ArrayList<>(key);
       neighbor.set(
-          cellIndex,
-          cell.substring(0, digits.start()) + getValue().add(step) + cell.substring(digits.end()));
+          cellIndex, cell.substring(0, digits.start()) + value + cell.substring(digits.end()));
       return neighbor;
     }
   }

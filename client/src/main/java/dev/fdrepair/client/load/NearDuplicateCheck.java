@@ -207,7 +207,7 @@ final class NearDuplicateCheck {
         .forEach(selected::add);
     selected.addAll(
         new AffixEvidence(sample, matches.stream().filter(Match::getIsAffix).toList())
-            .selectNearDuplicates(request.getRepeatingColumnsList(), this::countAffixPairs));
+            .selectNearDuplicates(request.getRepeatingColumnsList(), this::findAffixPairs));
     selected.sort(
         Comparator.comparing((Match match) -> !match.getIsPadding())
             .thenComparingLong(match -> getRow(match).getSourceTag())
@@ -215,11 +215,10 @@ final class NearDuplicateCheck {
     return selected;
   }
 
-  private long countAffixPairs(List<List<String>> keys) {
-    NearDuplicateRequest.Builder request =
-        NearDuplicateRequest.newBuilder().setId(plan.getId()).setComparesAffixes(true);
-    keys.forEach(request::addAllKeyCells);
-    return countRows(findMatches(request).stream().filter(Match::getIsAffix).toList());
+  private List<Match> findAffixPairs(NearDuplicateRequest.Builder request) {
+    return findMatches(request.setId(plan.getId()).setComparesAffixes(true)).stream()
+        .filter(Match::getIsAffix)
+        .toList();
   }
 
   private List<String> listChangedKeyCells(Match match) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +111,19 @@ public final class SupportCounter {
         .filter(time -> time > load.getCommit().time())
         .distinct()
         .forEach(time -> versions.add(column -> findValueAt(row, column, time)));
-    addVotes(dependencies, versions, loadedCells);
+    List<IntFunction<@Nullable Value>> valueSources = new ArrayList<>();
+    valueSources.add(loadedCells);
+    if (dependencies.stream().anyMatch(dependency -> lacksChanges(row, dependency))) {
+      // An old snapshot has the loaded cells, and so has the row once the later loads are undone.
+      for (MergedRow state : List.of(row, load.findEarliestRow(change.key()).orElse(row))) {
+        versions.add(state::getValue);
+        valueSources.add(column ->
+            changedColumns.get(column) || row.getHistory().hasAllChanges(column)
+                ? loadedCells.apply(column)
+                : state.getValue(column));
+      }
+    }
+    addVotes(dependencies, versions, valueSources);
   }
 
   /** The record has no history, so the logs tell which of the row's values are those of passes. */
@@ -147,19 +160,22 @@ public final class SupportCounter {
     if (restoredRow != null) {
       versions.add(restoredRow::getValue);
     }
-    addVotes(dependencies, versions, loadedCells);
+    List<IntFunction<@Nullable Value>> valueSources = new ArrayList<>();
+    valueSources.add(loadedCells);
+    addVotes(dependencies, versions, valueSources);
   }
 
   /** The row can have voted in the group of each of its {@code versions} since the load. */
   private void addVotes(
       List<Dependency> dependencies,
       List<IntFunction<@Nullable Value>> versions,
-      IntFunction<@Nullable Value> loadedCells) {
+      List<IntFunction<@Nullable Value>> valueSources) {
     for (Dependency dependency : dependencies) {
-      Value value = loadedCells.apply(dependency.dependent());
       var hashes = new LongArraySet();
       for (IntFunction<@Nullable Value> cells : versions) {
-        hashes.add(dependency.hashGroupValue(cells, value));
+        for (IntFunction<@Nullable Value> source : valueSources) {
+          hashes.add(dependency.hashGroupValue(cells, source.apply(dependency.dependent())));
+        }
         hashes.add(dependency.hashGroup(cells));
       }
       hashes.forEach((long hash) -> counts.add(hash, 1));
@@ -177,6 +193,14 @@ public final class SupportCounter {
       deletedRows.finish();
     }
     return deletedRows.findChange(PrimaryKey.of(key));
+  }
+
+  private static boolean lacksChanges(MergedRow row, Dependency dependency) {
+    return IntStream.concat(
+            IntStream.of(dependency.dependent()),
+            dependency.determinant().stream().mapToInt(column -> column))
+        .anyMatch(column ->
+            row.getHistory().hasChanges(column) && !row.getHistory().hasAllChanges(column));
   }
 
   /** A history forgets a long value once it is replaced, but the log of that rewrite has it. */

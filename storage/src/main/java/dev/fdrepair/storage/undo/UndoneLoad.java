@@ -221,6 +221,17 @@ public final class UndoneLoad {
         .orElse(null);
   }
 
+  /**
+   * Like {@link #findLoadedRow}, but only in the snapshots, of which the earliest is nearest to the
+   * load.
+   */
+  Optional<MergedRow> findEarliestRow(List<Value> key) {
+    return laterSnapshots.stream()
+        .flatMap(rows -> Stream.ofNullable(rows.findRowWithHistory(key)))
+        .filter(row -> row.getHistory().getInsertPosition() <= commit.position())
+        .findFirst();
+  }
+
   private Map<Long, Long> indexLoadTimes() {
     Map<Long, Long> timesByOperation = changes.listPatchesAfter(commit.position());
     Map<Long, Long> loadTimes = new HashMap<>();

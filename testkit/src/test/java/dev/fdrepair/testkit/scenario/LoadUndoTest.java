@@ -357,6 +357,28 @@ class LoadUndoTest {
     assertThat(readRows()).containsExactly("1,a,A" + suffix);
   }
 
+  /** A history has only the last three changes of a cell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertsASpreadValueAfterManyChangesOfItsVoters(boolean changesByLoad) {
+    createTable("1,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    List<Integer> loads = new ArrayList<>(List.of(loadFeed("2,a,bad,c", "3,a,bad,c", "4,a,bad,c")));
+    repairTable();
+    for (String value : List.of("B", "C", "D", "E", "F")) {
+      if (changesByLoad) {
+        loads.add(loadFeed("2,a," + value + ",u", "3,a," + value + ",u", "4,a," + value + ",u"));
+      } else {
+        List.of("2", "3", "4")
+            .forEach(id -> fixture.client.openTable(TABLE).put(Key.of(id), Map.of("zip", value)));
+      }
+    }
+
+    loads.reversed().forEach(this::undoLoad);
+
+    assertThat(readRows()).contains("1,a,A");
+  }
+
   private static String[] createInserts(String city, String suffix, int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> city + index + ",a," + city + suffix + ",c")

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -272,6 +273,25 @@ class NearDuplicateTest {
 
     assertThat(loadRows(request, createNumberedRows("EU-", number -> 10 * number)).notices())
         .isEmpty();
+  }
+
+  @Test
+  void secondRegionMayShareCheckDigitsAndRangesOfNumbers() {
+    Function<String, List<List<String>>> generator =
+        prefix ->
+            IntStream.range(1000, 1600)
+                .mapToObj(number ->
+                    List.of(
+                        prefix + number + (number * 7 % 11 % 10),
+                        "product " + number / 200,
+                        prefix + "city " + number % 40))
+                .toList();
+    List<String> columns = List.of("id", "product", "city");
+    fixture.loadRows(columns, generator.apply(""));
+
+    fixture.loadRows(columns, generator.apply("EU-"));
+
+    assertThat(countRows(TABLE)).isEqualTo(1200);
   }
 
   private static List<List<String>> createNumberedRows(String prefix, IntUnaryOperator numbers) {
