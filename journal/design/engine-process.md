@@ -62,5 +62,16 @@ With 60 sessions on a node of 256 MiB, nine of ten aggregates failed with 53000,
 `FragmentAdmission` lets them compute their first page in line. A fragment gives its permit back before it waits for its reader, so that queries cannot wait for each other in a cycle.
 None failed with 60 or 120 sessions afterwards. On four busy cores, 4 sessions completed 3.85 aggregates of 500,000 rows per second, and 40 sessions 3.55 (one run each).
 
-**Open.** Sorts on the session's node have no such line. In the same runs, `row_number() OVER (ORDER BY note)` fell from 1.23 to 0.40 per second, a third, because 78 of 90 failed with 53200 after they had
-begun. With 64 sessions on 4 GiB, 98 of 135 failed. The same admission should work where `Inputs.limitRows` has gathered many rows, with a longer stall timeout. It was not built.
+Sorts on the session's node had no such line, and kept a fifth to a third of their throughput, because most failed with 53200 after they had begun. `GatherAdmission` now orders them by their estimated bytes.
+It took four attempts, on one node of 256 MiB unless noted:
+
+| Attempt | Result |
+|---|---|
+| Ask for the bytes as the batches arrive, and release them at the first row | Window sorts kept their throughput. But 16 sorts of long rows each waited with a part of their rows in memory, and still failed. So did 4 of 49 `ORDER BY`, whose output was not counted |
+| Extrapolate from a scan's row count, or else reserve eight times the bytes so far. Count a query for a second after its first row | No failure of those |
+| | Sorts with a `WHERE` kept 48%: their waiting fragments filled the SQL pool, and 467 failed with 53000 |
+| Also limit the queries that have started fragments and have yet to be admitted | On three nodes, 1.30 per second with 4 sessions and 1.44 with 40 |
+
+A query waits only for older ones, and stops counting after 10 s, so neither a cycle nor an idle cursor can stop the line. The cost: a node of 256 MiB runs two large sorts at a time instead of four, which gave 1.65
+per second against 1.91 (one run each). Behind many large sorts, a query that gathers over a sixty-fourth of the engine's memory, or needs fragments, waits for its turn.
+The estimate is no guarantee: with 4 sessions, 1 of 36 sorts with a `WHERE` still failed. [The measurements](../measurements/ten-times-the-load.md) have all loads.

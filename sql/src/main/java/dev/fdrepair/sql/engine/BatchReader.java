@@ -20,7 +20,11 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** From 1 to {@link #MAX_BATCH_ROWS} rows, with {@code rowCount} cells per column. */
-  public record Batch(int rowCount, List<ColumnCells> columns) {}
+  public record Batch(int rowCount, List<ColumnCells> columns) {
+    public long countCellBytes() {
+      return columns.stream().mapToLong(cells -> cells.getBytes().length).sum();
+    }
+  }
 
   /** Returns a reader of the cells with {@code indexes} in each of {@code rows}. */
   public static BatchReader ofRows(RowStream rows, List<Integer> indexes) {

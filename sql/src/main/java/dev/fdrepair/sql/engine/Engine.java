@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * a query reads only its {@link EngineQuery#inputs}, on its caller's thread. Thread-safe.
  */
 public final class Engine implements AutoCloseable {
+  /** The fragments of a query hold up to half of this on each node. */
+  private static final long POOL_BYTES_PER_PROBE = 10 << 20;
+
+  private static final int MIN_PROBE_COUNT = 2;
+
+  private final GatherAdmission gatherAdmission;
   private final Path scratchDirectory;
   private final MemoryBudget memory;
   private @Nullable EngineProcess process;
@@ -23,6 +29,15 @@ public final class Engine implements AutoCloseable {
   public Engine(Path scratchDirectory, MemoryBudget memory) {
     this.scratchDirectory = scratchDirectory.toAbsolutePath();
     this.memory = memory;
+    this.gatherAdmission =
+        new GatherAdmission(
+            new EngineLimits(memory.getHeapBytes()).getOperatorBytes(),
+            Math.max(MIN_PROBE_COUNT, memory.getLimitBytes(MemoryPool.SQL) / POOL_BYTES_PER_PROBE),
+            System::nanoTime);
+  }
+
+  public GatherAdmission getGatherAdmission() {
+    return gatherAdmission;
   }
 
   /** Deletes the spill files that a crash of the machine has left. Call it before any query. */

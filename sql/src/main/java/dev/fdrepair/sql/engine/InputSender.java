@@ -39,7 +39,7 @@ final class InputSender {
         engine.writeBatch(batch);
         sentBatchCount++;
         byteCount += (long) batch.rowCount() * (1 + batch.columns().size());
-        byteCount += batch.columns().stream().mapToLong(cells -> cells.getBytes().length).sum();
+        byteCount += batch.countCellBytes();
       }
     } catch (RuntimeException failure) {
       if (sentBatchCount == firstBatch

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.fdrepair.sql.engine.BatchReader;
 import dev.fdrepair.sql.engine.EngineQuery;
+import dev.fdrepair.sql.engine.GatherAdmission;
 import dev.fdrepair.sql.engine.SingleScan;
 import dev.fdrepair.sql.fragment.FragmentReader;
 import dev.fdrepair.sql.fragment.RowLists;
@@ -25,8 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The engine's inputs for one statement: scans and fragments, by the id of their source. */
 final class Inputs {
@@ -36,10 +39,18 @@ final class Inputs {
   /** The used columns of a join's other tables, which every shard receives. */
   private static final int MAX_SMALL_INPUT_BYTES = 1 << 20;
 
+  /** What the engine needs for a gathered row, and for each of its cells besides the text. */
+  private static final long GATHERED_CELL_BYTES = 32;
+
+  /** A sort has each text in its key and in its row. */
+  private static final long TEXT_COPY_COUNT = 2;
+
   private final PlanContext context;
   private final Map<Integer, EngineQuery.Input> inputsById = new HashMap<>();
   private final Set<Integer> streamedIds = new HashSet<>();
   private long gatheredRowCount;
+  private long gatheredBytes;
+  private GatherAdmission.@Nullable Ticket ticket;
 
   Inputs(PlanContext context) {
     this.context = context;
@@ -50,6 +61,22 @@ final class Inputs {
     return isRepeatable
         ? inputsById
         : ImmutableMap.copyOf(Maps.transformValues(inputsById, SingleScan::restrictInput));
+  }
+
+  /** Calls {@code starter}, whose query waits for its turn before it gathers many rows. */
+  RowStream startQuery(Supplier<RowStream> starter) {
+    GatherAdmission.Ticket newTicket =
+        context.getExecutor().engine().getGatherAdmission().openTicket();
+    ticket = newTicket;
+    gatheredBytes = 0;
+    try {
+      RowStream rows = starter.get();
+      newTicket.startOutput();
+      return rows.withCloseAction(newTicket::close);
+    } catch (RuntimeException | Error failure) {
+      newTicket.close();
+      throw failure;
+    }
   }
 
   /** Says that the client receives the rows as they arrive, so that their number has no limit. */
@@ -101,7 +128,8 @@ final class Inputs {
             fragment.outputs().size(),
             columns ->
                 limitRows(
-                    source, BatchReader.ofRows(readFragment(largest, table, message), columns))));
+                    source,
+                    BatchReader.ofRows(readFragment(source, largest, table, message), columns))));
     return true;
   }
 
@@ -136,13 +164,31 @@ final class Inputs {
       return limitRows(
           scan,
           BatchReader.ofRows(
-              readFragment(scan, table.get(), createMessage(fragment, scan)), indexes));
+              readFragment(scan, scan, table.get(), createMessage(fragment, scan)), indexes));
     }
     if (table.isPresent()) {
-      checkGatheredRows(gatheredRowCount + relation.countRows(scan.getSelection()));
+      return openCountedScan(scan, columns, indexes);
     }
     BatchReader reader = BatchReader.ofRows(scan.readRows(columns, Block.NO_LIMIT), indexes);
     return isLimited ? limitRows(scan, reader) : reader;
+  }
+
+  /** Asks for the memory of all rows at once, and again as the batches show their length. */
+  private BatchReader openCountedScan(
+      ScanSource scan, List<Integer> columns, List<Integer> indexes) {
+    long rowCount = scan.getRelation().countRows(scan.getSelection());
+    long firstRow = gatheredRowCount;
+    long firstByte = gatheredBytes;
+    checkGatheredRows(firstRow + rowCount);
+    // A query that waits here has no scan open, and holds no pages.
+    requireNonNull(ticket).awaitBytes(firstByte + estimateRowBytes(rowCount, columns.size()));
+    return BatchReader.ofRows(scan.readRows(columns, Block.NO_LIMIT), indexes)
+        .peekBatches(batch -> {
+          countBatch(batch);
+          long rowBytes = (gatheredBytes - firstByte) / (gatheredRowCount - firstRow);
+          requireNonNull(ticket)
+              .awaitBytes(Math.max(gatheredBytes, firstByte + rowCount * rowBytes));
+        });
   }
 
   private Fragment.Builder createMessage(Block fragment, ScanSource scan) {
@@ -157,7 +203,11 @@ final class Inputs {
         .setScanIndex(scan.getId());
   }
 
-  private RowStream readFragment(ScanSource scan, ShardedTable table, Fragment.Builder message) {
+  private RowStream readFragment(
+      Source source, ScanSource scan, ShardedTable table, Fragment.Builder message) {
+    if (!streamedIds.contains(source.getId())) {
+      requireNonNull(ticket).awaitFragments();
+    }
     return FragmentReader.readRows(
         context.getExecutor(), table, scan.getSelection().filter(), message, context.getMemory());
   }
@@ -166,9 +216,21 @@ final class Inputs {
     return streamedIds.contains(source.getId())
         ? reader
         : reader.peekBatches(batch -> {
-          gatheredRowCount += batch.rowCount();
-          checkGatheredRows(gatheredRowCount);
+          countBatch(batch);
+          requireNonNull(ticket).awaitGrowth(gatheredBytes);
         });
+  }
+
+  private void countBatch(BatchReader.Batch batch) {
+    gatheredRowCount += batch.rowCount();
+    checkGatheredRows(gatheredRowCount);
+    gatheredBytes +=
+        estimateRowBytes(batch.rowCount(), batch.columns().size())
+            + TEXT_COPY_COUNT * batch.countCellBytes();
+  }
+
+  private static long estimateRowBytes(long rowCount, int columnCount) {
+    return rowCount * (1 + columnCount) * GATHERED_CELL_BYTES;
   }
 
   private static void checkGatheredRows(long rowCount) {

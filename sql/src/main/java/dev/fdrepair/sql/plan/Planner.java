@@ -304,12 +304,11 @@ public final class Planner implements AutoCloseable {
     scans.forEach(getInputs()::addScan);
     context.getMemory().reserveBytes(2L * sql.length());
     List<Term> outputs = block.outputs();
-    return context
-        .getExecutor()
-        .engine()
-        .execute(
-            new EngineQuery(
-                sql, getInputs().toMap(mayRepeatScans), context.getTimeZone(), this::callFunction))
+    var query =
+        new EngineQuery(
+            sql, getInputs().toMap(mayRepeatScans), context.getTimeZone(), this::callFunction);
+    return getInputs()
+        .startQuery(() -> context.getExecutor().engine().execute(query))
         .mapRows(row -> formatRow(row, outputs));
   }
 
