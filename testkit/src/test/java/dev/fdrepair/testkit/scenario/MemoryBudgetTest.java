@@ -10,6 +10,7 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +69,24 @@ class MemoryBudgetTest {
     assertThat(table.get(KEY).orElseThrow().getText("city")).isNotEqualTo("refused");
     table.put(KEY, Map.of("city", "accepted"));
     assertPoolIsEmpty(MemoryPool.REQUESTS);
+  }
+
+  @Test
+  void retryOfAnAppliedWriteSucceedsWhileNewWritesAreRefused() {
+    fixture.loadDirtyTable(20);
+    Table table = fixture.client.openTable(TABLE);
+    table.put(KEY, Map.of("city", "first"));
+    fixture.simulation.getNetwork().setPartition((_, target) -> target >= NODE_COUNT);
+    CompletableFuture<Boolean> result = table.writeAsync(Mutation.put(KEY).set("city", "second"));
+    fixture.simulation.runFor(Duration.ofMillis(100));
+
+    for (int node = 0; node < NODE_COUNT; node++) {
+      var _ = fillPool(node, MemoryPool.REPLICATION);
+    }
+    fixture.simulation.getNetwork().healPartition();
+    fixture.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(result).isCompletedWithValue(true);
   }
 
   @Test

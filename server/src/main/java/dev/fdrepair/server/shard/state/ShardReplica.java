@@ -388,7 +388,23 @@ public final class ShardReplica {
                             .setRequest(request)
                             .setTimeMillis(timeMillis)
                             .setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
-                        operationId)));
+                        operationId)))
+        .exceptionallyCompose(failure -> answerRefusedRetry(request.getId(), failure));
+  }
+
+  /**
+   * The first copy of a write may be what has filled the shard, and its client must learn of it.
+   */
+  private CompletableFuture<WriteResponse> answerRefusedRetry(WriteId id, Throwable failure) {
+    if (!id.getRetry() || FdRepairException.from(failure).getCode() != ErrorCode.OVERLOADED) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return group
+        .readLinearizably(() -> stateMachine.getState().getDeduplicator().findRecordedResponse(id))
+        .thenCompose(response ->
+            response
+                .map(this::announceWrite)
+                .orElseGet(() -> CompletableFuture.failedFuture(failure)));
   }
 
   /** Appends {@code command}. The future fails if the state machine rejects it. */
@@ -570,11 +586,14 @@ public final class ShardReplica {
             return resolveOperation(required.operation())
                 .thenCompose(operationId -> proposeWrite(write, operationId));
           }
-          WriteResponse response = ((CommandResult.Written) result).response();
-          return getAnnouncements().isEmpty()
-              ? CompletableFuture.completedFuture(response)
-              : announcer.announceWrite(response.getPosition()).thenApply(_ -> response);
+          return announceWrite(((CommandResult.Written) result).response());
         });
+  }
+
+  private CompletableFuture<WriteResponse> announceWrite(WriteResponse response) {
+    return getAnnouncements().isEmpty()
+        ? CompletableFuture.completedFuture(response)
+        : announcer.announceWrite(response.getPosition()).thenApply(_ -> response);
   }
 
   /** Saves a Raft round trip if the leader already knows that it is prepared. */

@@ -172,6 +172,10 @@ final class ShardState implements AutoCloseable {
     return announcements;
   }
 
+  WriteDeduplicator getDeduplicator() {
+    return deduplicator;
+  }
+
   ShardTransactions getTransactions() {
     return transactions;
   }

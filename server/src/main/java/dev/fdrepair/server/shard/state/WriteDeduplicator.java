@@ -7,6 +7,7 @@ import dev.fdrepair.server.shard.proto.StoredSessions;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,12 @@ final class WriteDeduplicator {
       return !id.getRetry() && id.getChecksKnownPosition() ? createOutdatedResponse() : EVICTED;
     }
     return refuseIfEvicted(id, session.evictedPosition);
+  }
+
+  /** Returns the response of a write that has been executed, unless it has been evicted. */
+  Optional<WriteResponse> findRecordedResponse(WriteId id) {
+    return Optional.ofNullable(sessions.get(id.getClientId()))
+        .map(session -> session.responses.get(id.getSequence()));
   }
 
   void recordResponse(WriteId id, WriteResponse response) {
