@@ -9,7 +9,7 @@
 - A load waited up to 2 minutes for each node's part of the input, also if any node could generate it.
 - The loads then [committed one by one](concurrent-loads-commit-one-by-one.md).
 
-**Fix.** `NodeLossDetector` ends these calls if the node does not answer a probe, and all of its shards have other leaders. The second condition keeps load from looking like a loss, and
+**Fix.** `NodeLossDetector` ends these calls if the node does not answer a probe, and all of its shards have other leaders. A [third condition](slow-connections-repeat-loads.md) followed. The second keeps
 a broken link from ending calls that a relay can carry. The second delegate is on another host. The coordinator stands in only if both are lost, or after four failures.
 At first it did so after two, and for later steps too. On 400 busy nodes, the second delegate then timed out 43 times in one run, and each timeout moved a batch's calls to the controller's leader. Another node reads the part of a lost one if the source is relocatable.
 
@@ -17,6 +17,6 @@ At first it did so after two, and for later steps too. On 400 busy nodes, the se
 
 **What remains.** The files of `load --on-nodes` exist only on their machine, so such a load still waits for it, for up to 2 minutes. Only the benchmark's sources are relocatable.
 
-**Cost.** One probe per 2 s for each node that has open calls and has answered none.
+**Cost.** One probe per 1.5 s for each node that has open calls and has answered none.
 
 **Test.** `MachineLossInMergeTest` cuts off four of 20 nodes at the steps of four loads, with and without the controller's leader. Before the fix, the loads failed in 10 of its first 11 cases.
