@@ -37,3 +37,31 @@ A typo at 1:1 among a customer's rows, and at 1:5 in the household, would otherw
 | Reject another entity's value in the first vote | In a table of employees, 10 desks that their former users gave up in the same feed were reverted | Its vote waits for two iterations, in which the former holder takes its new value |
 | Require that the column's values do not resemble each other | Beside `active` and `inactive`, a trusted `actrve` won | Not for a typo of a frequent value. `III` for `II` is a label, and no typo |
 | Take a row whose key a load has changed as moved, so that it does not vote | A household took a new phone in one feed, and the only row with a mistyped street was the only voter | Only in the columns that the directive does not name |
+
+## Scores
+
+The commands of docs/users/quality.md on seeds from 93001, before and after all of these fixes. No workload has a directive. The spread is the range of the precision between the seeds, before.
+The differences from the [earlier table](invariants-as-conditions.md#scores), such as 0.93 instead of 0.945 on `rental`, come from the seeds.
+
+| Table | Runs | Precision before | After | Spread | Recall before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| billing-5 | 3 | 0.9597 | 0.9618 | 0.025 | 0.8298 | 0.8293 |
+| billing-nightly | 3 | 0.9570 | 0.9607 | 0.030 | 0.8308 | 0.8303 |
+| claims | 6 | 0.9945 | 0.9945 | 0.009 | 0.9716 | 0.9716 |
+| hospital | 1 | 0.9579 | 0.9579 |  | 0.8939 | 0.8939 |
+| flights | 1 | 0.8841 | 0.8861 |  | 0.8299 | 0.8305 |
+| beers | 1 | 0.9125 | 0.9125 |  | 0.0550 | 0.0550 |
+| tax | 1 | 0.7333 | 0.7333 |  | 0.0110 | 0.0110 |
+| hierarchy | 10 | 0.9530 | 0.9531 | 0.062 | 0.9394 | 0.9395 |
+| insurer-dirty | 1 | 0.9936 | 0.9937 |  | 0.9764 | 0.9764 |
+| insurer-repeated | 3 | 0.9832 | 0.9832 | 0.005 | 0.9433 | 0.9433 |
+| insurer | 3 | 0.9946 | 0.9946 | 0.001 | 0.9781 | 0.9782 |
+| logistics | 10 | 0.9669 | 0.9669 | 0.036 | 0.8540 | 0.8540 |
+| purchasing-5 | 3 | 0.9520 | 0.9520 | 0.017 | 0.8806 | 0.8806 |
+| purchasing-nightly | 3 | 0.9426 | 0.9426 | 0.014 | 0.8745 | 0.8745 |
+| random | 30 | 0.9011 | 0.9012 | 0.214 | 0.7424 | 0.7423 |
+| rental-nightly | 5 | 0.9297 | 0.9297 | 0.055 | 0.8117 | 0.8117 |
+
+`bench quality --rows 200000 -P error-rate=0.2`, with the old and the new engine running side by side on an overloaded machine, took 100, 93, 76 and 87 CPU seconds before, and 114, 87, 80 and 97 after.
+That is 6% more on average, and less than the runs differ. Three earlier pairs, whose builds also differed in other modules, took 68, 69 and 78 against 93, 78 and 84. A small slowdown is therefore possible, and needs a quiet machine to measure.
+A table with a directive also reads and looks up its selected single rows, which was not timed.

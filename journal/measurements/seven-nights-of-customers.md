@@ -36,3 +36,23 @@ Each was seen once, and has no test.
 - `x`, `none@none.com` or another customer's email now fills two NULLs.
 - With two `ignore`d values in a protected column, all rows lose their key.
 - A change from `Sam` to `Sma` spreads at 1:3.
+
+## After the conditions of directives
+
+The author of [those fixes](../design/conditions-of-directives.md) repeated the large feeds at `015a4ced`, on three nodes and on a seed that no fix had seen. It is therefore no independent test. All 16 passes satisfied `verify`.
+
+| | Rewrites | Precision | Correct cells rewritten |
+|---|--:|--:|--:|
+| No directives | 6,592 | 0.86 | 893 |
+| `prefer latest` and `trust` | 6,499 | 0.96 | 232 |
+
+| The correct cell got | No directives | Directives | Plainly wrong? (model-labelled) |
+|---|--:|--:|---|
+| The true value before a change that had reached only some rows | 869 | 124 | No |
+| A house number, phone or date with one other digit | 18 | 81 | No: nothing in the rows shows which is right |
+| Another customer's date of birth, or a city or state that follows from a wrong zip | 5 | 15 | No |
+| NULL for an id that two customers shared | 1 | 2 | No |
+| Another customer's surname or first name, against the name in the email | 0 | 7 | Yes |
+| Another customer's email | 0 | 3 | Yes |
+
+So about 4 of 100 such rewrites are still plainly wrong under the directives, and the goal of none is not met. Other seeds also had a [wrong phone in the first load](../bugs/first-load-trusts-wrong-cells.md).

@@ -4,6 +4,7 @@ import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
 import static dev.fdrepair.repair.CustomerTable.NULL;
 import static dev.fdrepair.repair.CustomerTable.getCell;
 import static dev.fdrepair.repair.CustomerTable.with;
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -334,6 +335,33 @@ class SelectedValueTest {
 
     assertThat(List.of(table.getRow(0), table.getRow(1), table.getRow(600)))
         .allMatch(row -> row.contains("46550 Town1850 S2"));
+  }
+
+  @Test
+  void trustedSurnameLosesToTheOneInTheEmail() {
+    createTable(TRUST);
+    Map<String, String> record =
+        with(drawOldCustomer(), "last", "Harcor", "email", "ann.harcor7@example.com");
+    int row = customers.addRows(2, record).getFirst();
+    customers.addRows(1, with(record, "feed", "HQ", "last", "Dalwinley"));
+
+    customers.table.runPass();
+
+    expectFailure(
+        "Dalwinley", () -> assertThat(customers.table.getCell(row, "last")).isEqualTo("Harcor"));
+  }
+
+  @Test
+  void wrongPhoneInTheFirstLoadMovesNoHousehold() {
+    createTable(LATEST);
+    Map<String, String> owner = drawOldCustomer();
+    List<Integer> rows = customers.addRows(3, owner);
+    Map<String, String> stranger = with(drawOldCustomer(), "street", "9 Cove St");
+    customers.addRows(1, with(stranger, "phone", getCell(owner, "phone"), "day", NEWEST_DAY));
+
+    customers.table.runPass();
+
+    expectFailure("9 Cove St", () -> assertRecord(rows, owner));
   }
 
   @Test
