@@ -7,8 +7,11 @@
 **Cause.** Their uploads no longer fitted the table, so all members of the next commit opened their shards under the lock at once, with 4 MiB each. A member keeps that memory until
 the earlier ones have staged, and those were waiting for memory.
 
-**Fix.** A member never opens a shard under the lock. If its plan has changed, or it gets no memory to repeat a shard, it leaves the commit and uploads again without the lock.
+**Fix.** A member never opens a shard under the lock. If its plan has changed, it uploads again as if it had no lock. It leaves the commit only if it gets no memory for that,
+or if its row sizes now depend on stored cells.
 
-**Cost.** That excludes the later members, which in the first case must upload again anyway.
+At first, every member with a changed plan left the commit. The next tester found that they then queued in the order of their repeated uploads, so an older feed could overwrite a newer one.
 
-**Test.** `ConcurrentLoadTest.loadsThatWaitForANewColumnDoNotWaitForEachOthersMemory`.
+**Cost.** A member that leaves excludes the later ones, and their order can change.
+
+**Tests.** `ConcurrentLoadTest.loadsThatWaitForANewColumnDoNotWaitForEachOthersMemory` and `loadsThatWaitForANewColumnKeepTheirOrder`.

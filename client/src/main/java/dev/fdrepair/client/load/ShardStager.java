@@ -176,15 +176,16 @@ final class ShardStager {
     if (!plan.toBuilder().clearId().build().equals(unlockedPlan.toBuilder().clearId().build())) {
       uploads.clear();
       if (isMember) {
+        // The member stays in the commit, because its position decides whose values remain.
         unlockedPlan = plan.toBuilder().setId(unlockedPlan.getId()).build();
-        throw leaveCommit();
       }
     }
     stageUploads(plan.getId());
     int shardCount = plan.getShardCount();
     while (stagedShards.size() < shardCount && attemptCount < MAX_ATTEMPTS) {
       if (isMember) {
-        if (!uploadMissingShards()) {
+        if (!uploadMissingShards()
+            || uploads.values().stream().anyMatch(Upload::dependsOnStoredRows)) {
           throw leaveCommit();
         }
         stageUploads(plan.getId());

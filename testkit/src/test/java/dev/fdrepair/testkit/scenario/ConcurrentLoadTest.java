@@ -128,6 +128,21 @@ class ConcurrentLoadTest {
   }
 
   @Test
+  void loadsThatWaitForANewColumnKeepTheirOrder() {
+    List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+    try (LoadOperation addition = fixture.admin.beginLoad(TABLE, List.of("added"))) {
+      for (int feed = 0; feed < 4; feed++) {
+        // The earlier loads are larger, so their repeated uploads end later.
+        loads.add(startFeed(fixture.client, REQUEST, feed, Duration.ofSeconds(4L - feed)));
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+      }
+      addition.commit();
+    }
+
+    assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
+  }
+
+  @Test
   void passCommitsWhileALoadReadsItsInput() {
     List<CompletableFuture<LoadResult>> loads = startFeeds(1, Duration.ofMinutes(5));
     fixture.simulation.runFor(Duration.ofSeconds(1));
