@@ -21,3 +21,5 @@ The tester of the clients found three more kinds of name that the rules for code
 `9T23` and `10T0` were codes of one length, and are now a day and a time. A roll counter after a time, `.9` and `.10`, was a fraction; no writer of fractions ends one of two digits with a zero.
 Refusing every directory whose numeric and text orders differ would have been simpler, but would stop hexadecimal counters, which 0.3.0 orders correctly.
 The next tester found times of several precisions after a date, such as `_083015` and `_0900`, and two more forms of a fraction. They are text again, as in 0.3.0, if all of the numbers are valid times.
+
+**Still open.** `b9p10` follows `b10p1`, because both look like codes of one length (`ordersNumbersAroundALetterByValue` is an expected failure). Refusing such names only if their files share a key was not tried.

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,15 @@ class DirectoryInputTest {
         .hasMessageContainingAll("lacks 1 of the 2 parts", "part-00001-of-00002");
     assertThat(new InputFiles(files, CsvOptions.DEFAULT).getNotices())
         .anyMatch(notice -> notice.contains("lacks 1 of the 2 parts"));
+  }
+
+  /** These names have one length, as hexadecimal counters do. */
+  @Test
+  void ordersNumbersAroundALetterByValue() throws IOException {
+    List<Path> expectedFiles = writeFiles("b9p10 b10p1");
+
+    expectFailure(
+        "b10p1", () -> assertThat(InputFiles.listPaths(directory)).isEqualTo(expectedFiles));
   }
 
   @Test
