@@ -38,6 +38,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Node} on the operating system's threads, sockets and files. */
 public final class NodeProcess implements AutoCloseable {
+  private static final Duration TASK_EXIT_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
   /** A job sizes its temporary data for this fraction of the heap, and reserves its results too. */
@@ -146,6 +149,8 @@ public final class NodeProcess implements AutoCloseable {
           disk.exists(DataDirectory.getIdentityFile(options)));
     }
     Environment environment = Environment.createReal().withMemory(memory);
+    // An interrupted task can still finish a write, which must precede the directory's unlocking.
+    resources.register(() -> environment.scheduler().awaitTermination(TASK_EXIT_TIMEOUT));
     resources.register(environment::close);
     // Peers must see a closed connection, and not the final errors of the interrupted tasks.
     resources.register(transport::close);

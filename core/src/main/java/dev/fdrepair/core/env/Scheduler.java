@@ -90,6 +90,12 @@ public interface Scheduler extends AutoCloseable {
   @Override
   void close();
 
+  /**
+   * Blocks for at most {@code timeout} until the threads have ended that {@link #close} has
+   * interrupted. A scheduler without threads of its own returns at once.
+   */
+  default void awaitTermination(Duration timeout) {}
+
   /** Starts a task whose result nobody awaits. Its failure is logged. */
   default void startDetachedTask(String name, Runnable task) {
     Futures.logFailure(name, startTask(name, Executors.callable(task)));

@@ -1,10 +1,12 @@
 package dev.fdrepair.core.env;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -150,6 +152,16 @@ final class ThreadScheduler implements Scheduler {
     timerExecutor.shutdownNow();
     foregroundPool.shutdownNow();
     backgroundPool.shutdownNow();
+  }
+
+  @Override
+  public void awaitTermination(Duration timeout) {
+    long deadlineNanos = getNanoTime() + timeout.toNanos();
+    for (ExecutorService pool : List.of(timerExecutor, foregroundPool, backgroundPool)) {
+      var _ =
+          Uninterruptibles.awaitTerminationUninterruptibly(
+              pool, Duration.ofNanos(deadlineNanos - getNanoTime()));
+    }
   }
 
   /** A pool thread that a background thread started would inherit its low priority. */
