@@ -15,8 +15,8 @@ The eight live nodes of one slow machine also counted as lost. No load committed
 **Wrong guess.** That the takeovers had made the counts wrong. They concerned 8 parts of 400, and a shard ignores a block that it has.
 
 **Fix.** A node is lost only if its port does not answer either, or its interactive thread is silent for 6 s. `LeaderCalls` repeats a call whose connection has failed for up to 2 minutes,
-unless the node is lost. The handshake of a bulk connection gets 35 s if the node's machine answers.
+unless the node is lost. The handshake of a bulk connection got 35 s if the node's machine answers, which [was not enough](handshakes-collapse-merge.md).
 
 **Cost.** A paused process is lost after about 9 s. In the simulator, four loads ended 6.8 to 12.6 s after the loss of a machine, over six steps and four seeds.
 
-**Tests.** `NodeLossDetectorTest` and `ConcurrentLoadTest.blocksThatTimeOutOnLiveNodesAreSentAgainWithoutAnotherRead`. The handshake's limit has none.
+**Tests.** `NodeLossDetectorTest` and `ConcurrentLoadTest.blocksThatTimeOutOnLiveNodesAreSentAgainWithoutAnotherRead`.

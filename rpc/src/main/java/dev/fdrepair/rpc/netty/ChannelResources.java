@@ -19,6 +19,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -116,11 +117,22 @@ final class ChannelResources implements AutoCloseable {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     channel.pipeline().addLast(counter);
     if (tlsContext != null) {
-      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+      addTlsHandler(channel, tlsContext);
     }
     channel
         .pipeline()
         .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true), new FrameDecoder());
+  }
+
+  /**
+   * {@link OutboundConnection} and {@link PendingLogins} limit the handshake's time. Netty's
+   * default of 10 s would end those that wait for a busy node, which then serves only abandoned
+   * connections.
+   */
+  static void addTlsHandler(Channel channel, SslContext tlsContext) {
+    SslHandler handler = tlsContext.newHandler(channel.alloc());
+    handler.setHandshakeTimeoutMillis(0);
+    channel.pipeline().addLast(handler);
   }
 
   @Override

@@ -45,10 +45,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   /**
    * All nodes have a connection for passes to a busy node, and would add their handshakes to its
-   * load at once. So such a connection gets this many probes if the node's machine answers. So does
-   * the handshake of a bulk connection, of which a load opens one between all nodes.
+   * load at once. So such a connection gets this many probes if the node's machine answers.
    */
   private static final int MAX_UNANSWERED_PROBES_OF_BUSY_NODE = 35;
+
+  /**
+   * All nodes connect to each other at the start of a merge. A slow machine with 8 of 400 nodes
+   * then has 3,200 handshakes, and a repeated one would only queue behind them.
+   */
+  private static final int MAX_UNANSWERED_PROBES_OF_BULK_HANDSHAKE = 90;
 
   /** Early enough that TCP soon resumes after a partition that has ended by then. */
   private static final int PROBES_BEFORE_HOST_PROBE = 4;
@@ -269,17 +274,19 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (isClosed() || (state == State.OPEN && !hasUnansweredWrite && pendingCalls.isEmpty())) {
       return;
     }
-    boolean awaitsBusyNode =
-        route.trafficClass() == TrafficClass.PASS
-            || (route.trafficClass() == TrafficClass.BULK && state != State.OPEN);
+    boolean isBulkHandshake = route.trafficClass() == TrafficClass.BULK && state != State.OPEN;
+    boolean awaitsBusyNode = route.trafficClass() == TrafficClass.PASS || isBulkHandshake;
     if (unansweredProbeCount == PROBES_BEFORE_HOST_PROBE && awaitsBusyNode) {
       isHostRunning = false;
       hostProber.apply(HOST_PROBE_TIMEOUT).thenRun(() -> isHostRunning = true);
     }
-    int maxProbeCount =
-        awaitsBusyNode && isHostRunning
-            ? MAX_UNANSWERED_PROBES_OF_BUSY_NODE
-            : MAX_UNANSWERED_PROBES;
+    int maxProbeCount = MAX_UNANSWERED_PROBES;
+    if (awaitsBusyNode && isHostRunning) {
+      maxProbeCount =
+          isBulkHandshake
+              ? MAX_UNANSWERED_PROBES_OF_BULK_HANDSHAKE
+              : MAX_UNANSWERED_PROBES_OF_BUSY_NODE;
+    }
     if (unansweredProbeCount >= maxProbeCount) {
       close("no answer for " + PROBE_INTERVAL.multipliedBy(maxProbeCount).toSeconds() + " s");
     } else if (unansweredProbeCount++ > 0) {

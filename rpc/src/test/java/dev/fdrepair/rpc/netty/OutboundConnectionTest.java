@@ -11,17 +11,25 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutboundConnectionTest {
   @ParameterizedTest
-  @CsvSource({"PASS, true, 36", "PASS, false, 11", "INTERACTIVE, true, 11"})
+  @CsvSource({
+    "PASS, true, 36",
+    "PASS, false, 11",
+    "INTERACTIVE, true, 11",
+    "BULK, true, 91",
+    "BULK, false, 11"
+  })
   void silentConnectionOfAPassStaysLongerIfItsMachineAnswers(
       TrafficClass trafficClass, boolean isHostRunning, int expectedSeconds) {
     var config =
@@ -44,6 +52,19 @@ class OutboundConnectionTest {
     }
 
     assertThat(seconds).isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  void tlsHandshakeHasNoShorterTimeoutThanItsConnection() throws SSLException {
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    ChannelResources.addTlsHandler(channel, SslContextBuilder.forClient().build());
+
+    channel.advanceTimeBy(90, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+
+    assertThat(channel.isOpen()).isTrue();
+    var _ = channel.finishAndReleaseAll();
   }
 
   @Test
