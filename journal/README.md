@@ -18,6 +18,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Client failover and retried writes](design/client-failover.md)
 - [The commit quorum](design/commit-quorum.md)
 - [Smaller histories and dictionaries](design/compact-columns.md)
+- [The conditions that a directive's value must meet](design/conditions-of-directives.md)
 - [Least odds for each kind of repair](design/confidence-floors.md)
 - [The controller's state](design/controller-catalog.md)
 - [One cost function per row](design/cost-function.md)
@@ -58,9 +59,11 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Loads and Parquet exports on all cores](design/multi-core-loads.md)
 - [Writes of several shards](design/multi-shard-transactions.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
+- [The digits of a numeric](design/numeric-scale.md)
 - [One parser for each SQL type](design/one-parser-per-type.md)
 - [Merging a night's feeds in one sweep](design/one-sweep-merge.md)
 - [Online backup and restore](design/online-backup.md)
+- [Telling overload from failure](design/overload-and-failure-detection.md)
 - [Files that exceed the memory](design/page-faults.md)
 - [Parallel reads through SQL](design/parallel-reads.md)
 - [Parquet in and out](design/parquet.md)
@@ -119,6 +122,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Costs that grew with the number of passes](measurements/ageing.md)
 - [Backups on separate machines](measurements/backup-on-machines.md)
 - [The baseline, v0.1.0](measurements/baseline.md)
+- [Random statements against PostgreSQL 15](measurements/comparison-with-postgres.md)
 - [Compilation during a pass](measurements/compilation-in-a-pass.md)
 - [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
 - [What the fixes of 0.3.1 cost the nightly case](measurements/cost-of-the-fixes.md)
@@ -128,6 +132,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The dense night, with row copies](measurements/dense-night.md)
 - [The speed figures of 0.2.0](measurements/figures-0.2.0.md)
 - [Serial steps and profiled code in a first pass](measurements/first-pass-on-many-cores.md)
+- [400 busy nodes on 50 machines](measurements/four-hundred-busy-nodes.md)
 - [Fuzzing the exchange messages](measurements/fuzzing.md)
 - [Finding allocations outside the budget](measurements/heap-limits.md)
 - [Hedging on separate machines](measurements/hedging-on-machines.md)
@@ -157,6 +162,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Seven nights of a customer table](measurements/seven-nights-of-customers.md)
 - [Method profiles in the start-up cache](measurements/startup-cache-profiles.md)
 - [Start-up time](measurements/startup.md)
+- [Throughput and resident memory at ten times the load](measurements/ten-times-the-load.md)
 - [The controller at 1,000 nodes](measurements/thousand-nodes.md)
 - [Where the time goes on 400 machines](measurements/time-on-400-machines.md)
 - [The cost of `verify`](measurements/verify.md)
@@ -167,6 +173,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [An aborted `--apply` was reported as not aborted](bugs/aborted-apply-misreported.md)
 - [An aborted undo leaves the schedule off (no bug)](bugs/aborted-undo-leaves-schedule-off.md)
 - [`prefer latest` cleared an id that the last pass had accepted](bugs/accepted-id-is-cleared.md)
+- [An added node could adopt the map of a second cluster, which then went on serving](bugs/added-node-adopts-second-cluster.md)
 - [One row with 99998 let 99999 win ties again](bugs/adjacent-default-wins-ties.md)
 - [`--if-newer` ordered months as LSNs, and hexadecimal digits as exponents](bugs/ambiguous-sequence-values.md)
 - [`--apply` erased an exception's changed columns](bugs/apply-forgets-changed-columns.md)
@@ -177,14 +184,19 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`awaitPass` on a closed client invited an endless retry](bugs/await-pass-on-closed-client.md)
 - [A backup failed beside a table that was replaced in a loop](bugs/backup-fails-beside-staging-table.md)
 - [A backup succeeded, but could not be restored](bugs/backup-not-restorable.md)
+- [A backup silently lacked a table that was dropped or replaced during its upload](bugs/backup-omits-dropped-table.md)
 - [A backup had half of a transaction over two tables](bugs/backup-splits-transaction.md)
+- [On full disks, a backup used up the reserve and failed with "lost the cut"](bugs/backup-uses-disk-reserve.md)
 - [After an upgrade, incremental passes left violations](bugs/baseline-of-earlier-release.md)
-- [Under `prefer latest`, the newest time `20270105` can lose (open)](bugs/basic-date-loses.md)
+- [Under `prefer latest`, the newest time `20270105` lost](bugs/basic-date-loses.md)
 - [pgjdbc reports committed statements of a batch as failed](bugs/batch-update-counts.md)
+- [A node whose port was blocked kept its leaderships](bugs/blocked-port-keeps-leaders.md)
 - [After a lost node's brief return, a second loss was never rebuilt](bugs/brief-return-prevents-rebuild.md)
 - [Replicas behind a broken link stored nothing, and the cluster was `Ready`](bugs/broken-link-reported-healthy.md)
+- [Busy nodes counted as lost](bugs/busy-nodes-count-as-lost.md)
 - [The catalog grew until it ended the controller's members](bugs/catalog-growth.md)
 - [Batches of changes applied in the wrong order](bugs/change-files-apply-out-of-order.md)
+- [Concurrent loads deadlocked after a new column or a split](bugs/changed-plan-deadlocks-loads.md)
 - [`changes` and a large `getAll` returned half of a write of one shard](bugs/changes-divide-write-of-one-shard.md)
 - [The changes after a million deletes ended their node](bugs/changes-of-many-deletes-end-node.md)
 - [`check` of wide rows ended nodes](bugs/check-of-wide-rows.md)
@@ -203,8 +215,11 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A common marker won a tie against a real value](bugs/common-marker-wins-tie.md)
 - [`cluster stop` failed after two concurrent starts](bugs/concurrent-cluster-start.md)
 - [Two concurrent first starts created the cluster twice](bugs/concurrent-first-start.md)
+- [Two concurrent `CREATE INDEX` statements with one name both succeeded](bugs/concurrent-index-names.md)
 - [Concurrent passes aborted each other on memory](bugs/concurrent-jobs-abort.md)
+- [Thirty concurrent loads committed one by one](bugs/concurrent-loads-commit-one-by-one.md)
 - [Concurrent scans after upserts, and concurrent undos, ended nodes](bugs/concurrent-merges-exhaust-heap.md)
+- [Concurrent sorts failed each other](bugs/concurrent-sorts-fail-each-other.md)
 - [A conditional write ended its replicas at every replay](bugs/conditional-write-crash-loop.md)
 - [Confirmed backups were destroyed](bugs/confirmed-backups-destroyed.md)
 - [A writer could hide a violation from every pass](bugs/constructed-collision-hides-violation.md)
@@ -213,6 +228,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [COPY dropped a row that equals the header](bugs/copy-drops-row-equal-to-header.md)
 - [A restored copy wrote into its original through an empty replacement](bugs/copy-joins-empty-replacement.md)
 - [An idle SQL connection retained its largest CopyData message](bugs/copy-retains-native-memory.md)
+- [A feed's correction was reverted to the stored typo](bugs/correction-loses-to-stored-typo.md)
 - [HTTP and SQL took new credentials before the restart](bugs/credentials-read-after-start.md)
 - [CSV output changed cells](bugs/csv-output-changes-cells.md)
 - [A cursor that was fetched after `split_table` skipped changes for good](bugs/cursor-after-splits-skips-changes.md)
@@ -238,12 +254,15 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A delayed first attempt of a write applied twice](bugs/delayed-write-applies-twice.md)
 - [The delete flag 1.0 overwrote a row with NULLs](bugs/delete-flag-as-float.md)
 - [A deleted pass's log stayed on an idle cluster](bugs/deleted-log-stays-on-disk.md)
+- [A deleted sealed log counted as corrupt](bugs/deleted-sealed-log-counts-as-corrupt.md)
 - [Deleting passes started a scheduled pass at once](bugs/deletion-starts-scheduled-pass.md)
 - [A shell pattern loaded the superseded files of a Delta table](bugs/delta-files-by-pattern.md)
 - [A statement that was described before Bind got 26000 after its table was re-created](bugs/describe-uses-dropped-table.md)
 - [A determinant that was written during `reject` was compared with the wrong value](bugs/determinant-written-during-reject.md)
 - [`prefer` overwrote the rows of keys such as `99999`](bugs/directive-overwrites-marker-key.md)
 - [One edit overwrote 999 customers with a default phone](bugs/directive-overwrites-placeholder-group.md)
+- [`prefer latest` and `trust` spread typos, formats and other customers' values](bugs/directive-spreads-errors.md)
+- [Directives revert real changes that look like errors](bugs/directives-revert-real-changes.md)
 - [Three fixes for lost writes had no full test](bugs/directory-fsync-after-kill.md)
 - [A feed was refused when an order reached line 10](bugs/dotted-key-refused.md)
 - [An open view of a dry run changed after a reject](bugs/dry-run-view-changes.md)
@@ -283,6 +302,9 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The undo of one file discarded another file's changes](bugs/file-undo-discards-other-file.md)
 - [Loads left out files silently or for a false reason](bugs/files-left-out.md)
 - [Rows with filled dependents made a default key an accepted one](bugs/filled-rows-count-as-accepted.md)
+- [An edit to `BrawickkeL` spread as a restored capital](bugs/final-capital-spreads.md)
+- [`cluster upgrade finalize` turned off the backup schedule of a cluster that had moved](bugs/finalize-ends-backup-schedule.md)
+- [A directive still selects some cells of another customer (open)](bugs/first-load-trusts-wrong-cells.md)
 - [Some float parameters had another text than in PostgreSQL](bugs/float-parameter-text.md)
 - [Uncommon shapes, unlisted markers and corrupted copies](bugs/form-of-a-value.md)
 - [A former process whose address another machine has taken does not exit (open)](bugs/former-process-at-same-address.md)
@@ -299,8 +321,12 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A node with a completely full disk was never rebuilt](bugs/full-disk-never-rebuilt.md)
 - [A load that did not fit stopped a node's replicas for good](bugs/full-disk-stops-replicas.md)
 - [Scans failed after a load that just fitted (fixed up to a size)](bugs/full-disks-stop-scans.md)
+- [The build of a small global index saturated 400 nodes](bugs/global-index-build-connects-all-nodes.md)
 - [After a recovery, a global index missed rows](bugs/global-index-misses-recovered-rows.md)
+- [A copy of a grown cluster kept the backup schedule, and deleted its original's backups](bugs/grown-copy-keeps-backup-schedule.md)
 - [A handle read and overwrote the wrong column after a restore of the directories](bugs/handle-outlives-its-columns.md)
+- [Abandoned TLS handshakes kept the first merge from ending](bugs/handshakes-collapse-merge.md)
+- [The history check could not run on 400 nodes](bugs/history-check-opens-too-many-connections.md)
 - [A disk that hung during a pass blocked it until its timeout](bugs/hung-disk-blocks-pass.md)
 - [A node with a hung disk stayed `up`, and as the controller's leader stopped all passes](bugs/hung-disk-reported-healthy.md)
 - [`prefer latest` cleared the id 11111 if nearly no other key had a history](bugs/id-with-only-history-is-cleared.md)
@@ -324,15 +350,19 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A key without its trailing zero became another row](bugs/key-without-trailing-zero.md)
 - [A write by key ignored the state of its subquery, its cells, and its split](bugs/keyed-write-leaves-its-cut.md)
 - [One group with long values in many columns ended nodes](bugs/large-group-summary-ends-nodes.md)
+- [A change of a shard's leader restarted verify](bugs/leader-change-restarts-verify.md)
 - [A leader's missing file blocked a follower](bugs/leader-misses-file.md)
 - [A leader with a nearly full disk kept leading](bugs/leader-with-full-disk.md)
 - [Two literal quotes can merge the rows between them](bugs/literal-quotes-in-csv.md)
 - [A repeated load attempt read a changed input for some shards](bugs/load-attempt-rereads-changed-input.md)
 - [A load committed a mix of two versions of a file](bugs/load-mixes-file-versions.md)
 - [A load of over an hour lost its first segments](bugs/load-outlives-file-lease.md)
+- [The undo of a load kept cleared keys, and values that had spread through chained rules](bugs/load-undo-keeps-effects-of-chained-rules.md)
 - [The undo of a load kept spread values, and reverted cells that were not its own](bugs/load-undo-misjudges-rewrites.md)
 - [Counts, provenance and the view of rewrites were wrong after the undo of a load](bugs/load-undo-misreported.md)
 - [Undoing several loads wrote an undone load's value back](bugs/load-undo-restores-undone-value.md)
+- [The queue for locks starved a backup](bugs/lock-queue-starves-backup.md)
+- [Waiting for a table's lock filled the controller's log, in no order](bugs/lock-waiters-flood-the-log.md)
 - [A log or decision reader that outlived a restore read another pass](bugs/log-reader-outlives-restore.md)
 - [`cluster start` sometimes reported a log record instead of a node's error](bugs/log-record-hides-exit-reason.md)
 - [`log` wrote cells that are not UTF-8 without a message](bugs/log-writes-invalid-utf8.md)
@@ -350,21 +380,25 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A lossy copy replaced a long original](bugs/lossy-copy-of-long-value.md)
 - [Maintenance approved a stop that ended all writes](bugs/maintenance-ignores-inactive-replicas.md)
 - [One malformed line disables the check for literal quotes](bugs/malformed-line-disables-quote-check.md)
+- [Many moves to one similar zip keep the new street and the old zip (open)](bugs/many-moves-to-one-zip-are-halved.md)
 - [With many tables, a load id was forgotten after four loads](bugs/many-tables-evict-load-id.md)
 - [Many wide tables ended nodes](bugs/many-tables.md)
 - [An exception outlived a change of a later rule's determinant](bugs/mark-misses-change-during-reject.md)
 - [The category Unknown was erased instead of one wrong dependent](bugs/marker-category-erased.md)
-- [A marker in a composite key merges addresses (open)](bugs/marker-in-composite-key-merges-addresses.md)
+- [A marker in a composite key merged addresses](bugs/marker-in-composite-key-merges-addresses.md)
 - [Customers whose phone was a marker got one another's addresses](bugs/marker-key-merges-addresses.md)
 - [Markers and corrupted copies under `prefer`, and legacy charsets](bugs/markers-and-copies-under-prefer.md)
 - [A memtable updated a mark that an earlier write had ended](bugs/memtable-updates-ended-mark.md)
 - [`merge` aborted on a class of ten long values](bugs/merge-of-long-values-aborts.md)
 - [`merge` aborted on many groups of long values](bugs/merge-of-many-long-groups-aborts.md)
 - [Policy merge overwrote cells with an exception](bugs/merge-rewrites-exceptions.md)
+- [A lost machine stopped a merge, and a silent node delayed a snapshot](bugs/merge-waits-for-lost-machine.md)
 - [00:00:00 was taken for a missing value](bugs/midnight-is-a-missing-value.md)
 - [NULL, a zero date or a lossy copy replaced a real value](bugs/missing-value-replaces-real-one.md)
 - [A release that was extracted over 0.2.0 claimed the data directory, and then failed](bugs/mixed-releases-claim-directory.md)
+- [During an upgrade, the undo of two loads kept the first one's values on some shards](bugs/mixed-releases-undo-keeps-bad-values.md)
 - [A month that was respelled as its first day or as a number was inserted again](bugs/month-keys-duplicate-rows.md)
+- [A move with one further error kept its street and lost its zip](bugs/move-with-one-error-mixes-addresses.md)
 - [A copy at a retired address acknowledged the original's writes](bugs/moved-copy-accepts-outdated-clients.md)
 - [A moved disk of an earlier release marked its cluster as restored](bugs/moved-disk-counts-as-restore.md)
 - [A node whose configured peers had all moved never joined](bugs/moved-peers-isolate-node.md)
@@ -375,10 +409,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A new value of eight customers erased their ids](bugs/new-common-value-erases-ids.md)
 - [A new controller leader restarted `--timeout`](bugs/new-leader-restarts-timeout.md)
 - [Four keys with one new text aborted every later pass](bugs/new-text-aborts-every-pass.md)
+- [A new apartment in seven of eight rows was reverted](bugs/new-unit-in-most-rows-reverted.md)
 - [Under prefer latest, the newest value lost at full confidence](bugs/newest-value-loses-unreviewed.md)
+- [A closed node still wrote a file](bugs/node-writes-after-close.md)
 - [Literal quotes before an empty field merged the rows of a TSV file](bugs/null-disables-quote-check.md)
-- [Three loaded NULLs erase a first email that a client has entered (open)](bugs/nulls-revert-first-email-edit.md)
+- [Three loaded NULLs erased a first email that a client had entered](bugs/nulls-revert-first-email-edit.md)
 - [A number in a name column erased the row's id](bugs/number-in-name-erases-id.md)
+- [A numeric was stored with other digits after an array, `CASE` or `VALUES`](bugs/numeric-changes-scale.md)
 - [Dates before 1900 or subtotal rows let a feed insert stored dates again](bugs/old-dates-disable-date-check.md)
 - [Old disks on a group's former nodes elected a second leader](bugs/old-disks-form-second-group.md)
 - [Deleting an undone pass of 0.2.0 made the undo's log unreadable](bugs/old-undo-log-unreadable.md)
@@ -394,6 +431,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Commands exited with 0 when their output was lost](bugs/output-error-ignored.md)
 - [An output directory failed after all the work](bugs/output-fails-after-work.md)
 - [Under overload, writes that were never executed got OUTCOME_UNKNOWN](bugs/overload-gives-unknown-outcome.md)
+- [Overloaded leaders were replaced, and the controller kept moving](bugs/overloaded-leaders-are-replaced.md)
 - [A rewrite of an inserted cell was not counted as a client edit](bugs/overwritten-insert-not-counted.md)
 - [New codes are refused if the stored codes are valid dates](bugs/padded-codes-refused-as-dates.md)
 - [A space in the name of a key column disabled the key checks](bugs/padded-name-skips-key-checks.md)
@@ -407,6 +445,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Merging Parquet parts changed floats, and dropped types](bugs/parquet-merge-changes-values.md)
 - [A valid Parquet file with long cells ended the node that read it](bugs/parquet-pages-exceed-estimate.md)
 - [Equal values in two Parquet parts had different texts](bugs/parquet-parts-equal-values.md)
+- [Periods of pandas loaded as numbers, and 128-bit integers of Polars as bytes](bugs/parquet-period-and-int128.md)
 - [`run` writes a fraction into a `timestamp[s]` column](bugs/parquet-seconds-truncated.md)
 - [`export --on-nodes` of long cells to Parquet ended nodes](bugs/parquet-statistics-exhaust-heap.md)
 - [Equal structs are violations if Parquet parts order their fields differently](bugs/parquet-struct-field-order.md)
@@ -417,6 +456,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Passes grew a row until its compaction ended nodes](bugs/pass-grows-row.md)
 - [A pass on a wide table after an upsert aborted or ended its node](bugs/pass-on-wide-upserts-ends-node.md)
 - [repairTable threw UNAVAILABLE and its pass committed](bugs/pass-reports-unavailable-and-commits.md)
+- [The undo of a pass wrote the values of an undone load again](bugs/pass-undo-restores-undone-load.md)
 - [Four ways in which a pass lost its attempt or its index](bugs/passes-that-lost-an-attempt.md)
 - [A deposed controller leader released versions that clients still pinned](bugs/paused-leader-releases-pinned-version.md)
 - [After a restore at other addresses, `pgpass` named the former ones](bugs/pgpass-after-restore.md)
@@ -430,18 +470,21 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A price history lost its key under prefer latest](bugs/prefer-latest-erases-key.md)
 - [The older row won in a column of mixed time units](bugs/prefer-latest-mixed-units.md)
 - [`prefer latest` overwrote the rows of a default key](bugs/prefer-latest-overwrites-default-key.md)
+- [Prepared parts of large transactions exhausted the heap](bugs/prepared-parts-exhaust-heap.md)
 - [`[^[:print:]]` matched every letter outside ASCII](bugs/print-class-erases-letters.md)
-- [Two entities that share a protected key are merged (open)](bugs/protected-key-merges-entities.md)
+- [Two entities that shared a protected key were merged](bugs/protected-key-merges-entities.md)
+- [A purged value stayed in other rows' superseded rewrites](bugs/purge-keeps-superseded-rewrite.md)
 - [A purged value stayed in a guard's message and in a dry run's log](bugs/purge-keeps-truncated-and-proposed-values.md)
 - [A purge deleted an unrelated resolution](bugs/purge-matches-text-in-any-column.md)
 - [The purge of a 7 MB row ended each leader of the controller](bugs/purge-of-large-row-ends-controller.md)
 - [A follower with a full disk kept a purged value](bugs/purge-on-full-disk-keeps-value.md)
-- [A purge redacts other values with the same first 128 bytes (open)](bugs/purge-redacts-common-prefix.md)
+- [A purge redacted other values with the same first 128 bytes](bugs/purge-redacts-common-prefix.md)
 - [A purge reported success for a mistyped key, and a failed one had deleted resolutions](bugs/purge-reports-wrong-outcome.md)
 - [A reader's queries ended nodes](bugs/queries-end-nodes.md)
 - [A query ignored its timeout, failed another session's, or filled the disk](bugs/query-ignores-its-limits.md)
 - [Rules did not match a quoted header with a trailing space](bugs/quoted-header-breaks-rules.md)
 - [Raft errors in a run with disk faults (no bug)](bugs/raft-errors-after-disk-faults.md)
+- [`random()` was drawn more or less often than in PostgreSQL](bugs/random-drawn-too-often-or-too-seldom.md)
 - [`bench --nightly` could not load the workload `random`](bugs/random-workload-load-timeout.md)
 - [Date keys in less common formats were inserted again](bugs/rare-date-formats.md)
 - [A majority of 12:3 in a rare format lost](bugs/rare-format-majority-loses.md)
@@ -450,9 +493,12 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A lost node's replicas went to a full disk, and stayed there](bugs/rebuild-waits-for-full-substitute.md)
 - [Lead: an indexed pass could miss swapped cells](bugs/recheck-misses-swapped-cells.md)
 - [A line with millions of fields ended a node](bugs/record-of-many-fields-ends-node.md)
+- [A survivor that had missed a split lost all rows of its shard](bugs/recovery-after-missed-split.md)
+- [`cluster recover` failed if a survivor had not heard of a split's new shards](bugs/recovery-fails-beside-new-shards.md)
 - [After a recovery, tables that the catalog lacked accepted writes](bugs/recovery-leaves-unlisted-tables.md)
 - [What a recovery still cannot know or restore](bugs/recovery-open-cases.md)
 - [A recovery removed a committed column](bugs/recovery-removes-committed-column.md)
+- [A promoted controller ran a finished restore again, and hid the table's later writes](bugs/recovery-repeats-finished-restore.md)
 - [A recovery brought purged rows back, and prevented later purges](bugs/recovery-restores-purged-rows.md)
 - [A recovery took a starting node for a lost or an empty one](bugs/recovery-takes-starting-node-as-lost.md)
 - [A reference value was refused although the column held its float](bugs/reference-float-refused.md)
@@ -480,12 +526,16 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`reject` skipped a rewrite that was undone and repeated](bugs/reject-skips-repeated-rewrite.md)
 - [After an upgrade, `reject` skipped cells in rows that the earlier release had compacted](bugs/reject-skips-upgraded-rows.md)
 - [Five rejects released the snapshots of the latest repair](bugs/rejects-release-snapshots.md)
+- [`cluster remove-node` reported an unknown outcome at 400 nodes](bugs/removal-outlasts-its-timeout.md)
 - [The determinant of a removed rule ends an exception (no bug)](bugs/removed-rule-ends-exception.md)
 - [A majority with reordered words lost](bugs/reordered-majority-loses.md)
 - [Reordering the lines of a rules file turned the schedule off](bugs/reordered-rules-disable-schedule.md)
+- [One backup could fill two of the `--keep` slots](bugs/repeated-backup-fills-two-slots.md)
+- [A repeated edit of a zip was reverted each time](bugs/repeated-edit-outvoted.md)
 - [A repeated CSV header became a row without a notice](bugs/repeated-header.md)
 - [An insert with a repeated key conflicted with itself](bugs/repeated-key-conflicts-with-itself.md)
 - [A repeated purge deleted a row that was written after the promotion](bugs/repeated-purge-deletes-new-row.md)
+- [A repeated purge that aborted was forgotten](bugs/repeated-purge-forgotten.md)
 - [Several repeated wrong values erased correct keys](bugs/repeated-wrong-values-erase-keys.md)
 - [`replace-node` without `--address` moved a node back to a retired address](bugs/replace-node-reverts-address.md)
 - [A deleted row returned after its tombstone was replaced or left stale](bugs/replaced-tombstone-admits-late-event.md)
@@ -494,24 +544,30 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [After an upgrade, the controller claimed a snapshot that the shards had released](bugs/replay-revives-snapshot.md)
 - [A resize cost a pass its attempts, and then aborted it](bugs/replica-move-costs-pass-attempts.md)
 - [A request was parsed before its objects were charged](bugs/request-parsed-before-charged.md)
+- [A resize waited up to 15 minutes for the leaders of slow nodes](bugs/resize-waits-for-slow-nodes.md)
 - [A resolution or a reference table silently stopped applying](bugs/resolution-or-reference-stops-applying.md)
 - [Three respellings of keys doubled a table](bugs/respelled-keys-without-unique-column.md)
 - [A restart directly after `replace-node --address` left the cluster down](bugs/restart-after-replace-node.md)
 - [Shards wait after a restart within 4 s of another node's death (fixed for a killed process; open for a lost machine)](bugs/restart-before-fence.md)
 - [A restart beside a node with a hung disk stopped their common groups](bugs/restart-beside-hung-disk.md)
 - [After a restart of all nodes, none found the controller's leader](bugs/restart-loses-moved-controller.md)
+- [A trial restore succeeded on a backup that could not be restored](bugs/restore-accepts-damaged-backup.md)
 - [A copy with one node at a retired address never started](bugs/restore-at-former-address.md)
 - [A restore expired tombstones, also those of other tables](bugs/restore-expires-tombstones.md)
 - [A backup that was unpacked over the data directories restored only some shards](bugs/restore-over-directory.md)
 - [A restore succeeded without its table, or with another cluster's rows](bugs/restore-reports-wrong-result.md)
 - [A copy that was restored at retired addresses was redirected to the original](bugs/restored-copy-changes-original.md)
 - [A restored deletion date cleared 51 valid accounts](bugs/restored-deletion-date-clears-accounts.md)
+- [A reader's open cuts exhausted the nodes' memory](bugs/retained-cuts-exhaust-memory.md)
 - [The responses of ended clients accumulated on every replica](bugs/retained-write-responses.md)
+- [Retries and probes added to an overload](bugs/retries-add-to-overload.md)
+- [The retry of an applied write was refused](bugs/retry-of-applied-write-refused.md)
 - [A write with `RETURNING` committed and then reported an error](bugs/returning-fails-after-commit.md)
 - [The review page decided other cards and rows than it showed](bugs/review-page-decides-other-cards.md)
 - [`replace-node` as root made the local node's configuration unreadable](bugs/rewrite-changes-file-owner.md)
 - [`--max-rewrite-share 1` cleared a real id that no abort had named](bugs/rewrite-limit-hides-ambiguous-key.md)
 - [A skipped write gave 40001 after `ROLLBACK TO`](bugs/rolled-back-skip-conflicts.md)
+- [The row order decided ties that the row's own cells decide](bugs/row-order-decides-evident-tie.md)
 - [Every rule repeated its whole `where` clause](bugs/rule-text-repeats-clause.md)
 - [The backup of the rules changed their values](bugs/rules-backup-escaped.md)
 - [`run` held the whole rewrite log in its heap](bugs/run-holds-log.md)
@@ -534,12 +590,16 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Valid short LSNs were refused](bugs/short-lsn-refused.md)
 - [Short reads evicted the cut of a long one](bugs/short-reads-evict-renewed-cut.md)
 - [SIGTERM to one node aborted running passes](bugs/sigterm-aborts-pass.md)
+- [A mistyped phone spread beside a new street, and a similar rare zip did not](bugs/similar-key-beside-change.md)
 - [An upsert of one row kept a scan from resuming](bugs/single-row-upsert-fails-scan.md)
 - [A transaction skipped rows before a load and wrote others after it](bugs/skipped-change-straddles-load.md)
+- [On 400 busy nodes, loads lost blocks and took slow nodes for lost](bugs/slow-connections-repeat-loads.md)
 - [A follower with a full disk could not fetch the snapshot that would free it](bugs/snapshot-does-not-fit.md)
 - [`--escape` removed a backslash from Spark's unquoted cells](bugs/spark-csv-loses-backslash.md)
-- [A row with a mistyped id and some NULLs becomes another person (open)](bugs/sparse-row-becomes-other-customer.md)
+- [A row with a mistyped id and some NULLs became another person](bugs/sparse-row-becomes-other-customer.md)
+- [A customer's own row with a new phone and street and no email lost its id](bugs/sparse-row-of-same-customer-separated.md)
 - [A split ended every open view of a pass's snapshot](bugs/split-ends-view-of-pass.md)
+- [A write that read a split of its own table overwrote a later write](bugs/split-source-overwrites-later-write.md)
 - [A split never ended if a node died at its start](bugs/split-waits-for-dead-node.md)
 - [A feed that a spreadsheet had saved duplicated every row](bugs/spreadsheet-keys-duplicate-rows.md)
 - [`active <> true` selected the cells `t` and `True`](bugs/sql-boolean-compared-as-text.md)
@@ -561,11 +621,12 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Four wrong answers through SQL](bugs/sql-wrong-answers.md)
 - [A logged stack trace could quote a cell](bugs/stack-traces-quote-cells.md)
 - [A key's events were combined against a row that could still change](bugs/staged-events-overwrite-write.md)
-- [Two NULLs erase a first email in two rows that also repeat a reverted phone (open)](bugs/stale-cell-erases-new-email.md)
+- [Two NULLs erased a first email in two rows that also repeated a reverted phone](bugs/stale-cell-erases-new-email.md)
 - [A fence that outlived a run with `--trust-disk` lost writes](bugs/stale-fence-after-trust-disk.md)
 - [The first statement after a table was created again failed](bugs/stale-schema-after-replacement.md)
 - [A witness that was unreachable in an earlier outage delayed the next fence](bugs/stale-unreachable-witness.md)
 - [A write was skipped on an outdated version, and COMMIT succeeded](bugs/stale-version-skips-write.md)
+- [A standby could take the memory that the primaries needed](bugs/standby-takes-memory-of-primaries.md)
 - [`cluster status` called healthy nodes down if its certificate was outdated](bugs/status-hides-certificate-error.md)
 - [`cluster status` did not name the node for which a shard waited](bugs/status-omits-needed-node.md)
 - [A changed key lost its value if the table stored `__op`](bugs/stored-operation-column-hides-key-change.md)
@@ -573,9 +634,11 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [rules suggest called a false rule exact](bugs/suggest-calls-false-composite-exact.md)
 - [rewrites_superseded counted rejected cells](bugs/superseded-counts-rejected-cells.md)
 - [Three tests passed without their fixes](bugs/tests-without-effect.md)
+- [Rare arguments gave other results than in PostgreSQL](bugs/text-functions-differ-from-postgres.md)
 - [A feed ended an exception after three corrections of its determinant](bugs/third-correction-ends-exception.md)
 - [Two seconds at the thread limit disabled SQL and HTTP](bugs/thread-limit-disables-sql-and-http.md)
 - [Threads remain after connections that sent nothing (lead, not a leak)](bugs/threads-of-silent-connections.md)
+- [Transactions that timed out starved reads of several shards](bugs/timed-out-transactions-starve-scans.md)
 - [Keys with another UTC offset duplicated every row](bugs/timestamp-offset-duplicates-rows.md)
 - [A trailing tab in a TSV header disabled the quote check](bugs/trailing-tab-merges-rows.md)
 - [A transaction with many writes could not scan its table](bugs/transaction-cannot-scan-own-writes.md)
@@ -584,13 +647,15 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A transaction continued on the table that replaced the one it read](bugs/transaction-switches-table.md)
 - [A sealed log that was cut between two frames was never replaced](bugs/truncated-sealed-log.md)
 - [A query of fdrepair.decisions failed on a long value with an emoji](bugs/truncation-splits-surrogate-pair.md)
-- [One trusted typo overwrites 29 rows although it loses the weighted vote (open)](bugs/trusted-typo-beats-heavier-majority.md)
+- [One trusted typo overwrote 29 rows although it lost the weighted vote](bugs/trusted-typo-beats-heavier-majority.md)
 - [One trusted row's typo overwrote any majority](bugs/trusted-typo-overwrites-majority.md)
 - [A TSV file with a list in a quoted cell was refused](bugs/tsv-list-cell-refused.md)
 - [With two dependents, `prefer latest` detached the rows of id 11111](bugs/two-dependents-erase-real-id.md)
 - [Two tests each failed once in CI (not reproduced)](bugs/two-unexplained-test-failures.md)
+- [A street's typo beside a new phone overwrote the correct rows](bugs/typo-beside-new-key-spreads.md)
 - [A typo spread if its write also changed another cell](bugs/typo-spreads-beside-change.md)
 - [A caller without a password stalled the cluster, or ended a node](bugs/unauthenticated-connections.md)
+- [An unavailable shard filled a client's window of transactions](bugs/unavailable-shard-fills-transaction-window.md)
 - [The columns of an open or aborted load broke checks and joins](bugs/uncommitted-columns-break-reads.md)
 - [Dates in a swapped field order or an unlisted format are inserted again (partly fixed)](bugs/undetected-date-formats.md)
 - [An undo aborted if one disk of three had just filled (fixed)](bugs/undo-aborts-on-one-full-disk.md)
@@ -606,8 +671,9 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [After an upgrade from 0.2.0, the replay of the log ended nodes at every start](bugs/upgrade-replay-out-of-memory.md)
 - [An upgrade revived exceptions that had ended](bugs/upgrade-revives-exception.md)
 - [An upsert that read first lost writes, and saw half of a transaction](bugs/upsert-reads-each-row-three-times.md)
-- [An uncorrelated subquery in `DO UPDATE` runs once per row (open)](bugs/upsert-repeats-uncorrelated-subquery.md)
+- [An uncorrelated subquery in `DO UPDATE` ran once per row](bugs/upsert-repeats-uncorrelated-subquery.md)
 - [An upsert read its source and its target in different states](bugs/upsert-source-outside-cut.md)
+- [A composite key's usual `N/A` was erased instead of a wrong dependent](bugs/usual-marker-in-composite-key-erased.md)
 - [A cell was compared as text with a computed array of UUIDs](bugs/uuid-array-compared-as-text.md)
 - [`verify` and `check` reported violations that never existed](bugs/verify-divides-transaction.md)
 - [`verify --pass` of an undo ignored the reference table](bugs/verify-of-undo-ignores-reference.md)
@@ -615,8 +681,10 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A query of a view failed while another table was dropped](bugs/view-fails-during-drop.md)
 - [A view that outlived a restore read another version](bugs/view-outlives-restore.md)
 - [The SQL views omitted a dry run while it was applied](bugs/views-omit-pass-during-apply.md)
+- [Loads that waited for the lock committed in an arbitrary order](bugs/waiting-loads-commit-out-of-order.md)
 - [A waiting pass was abandoned after changes of the controller's leader](bugs/waiting-pass-abandoned.md)
 - [Reads that waited for transactions exhausted the heap](bugs/waiting-reads-exhaust-heap.md)
+- [The way back from an upgrade destroyed every backup since `finalize`](bugs/way-back-destroys-later-backups.md)
 - [A scan after overwrites of very wide rows exceeded its timeout](bugs/wide-history-merge-is-quadratic.md)
 - [Overwrites of rows with thousands of columns ended nodes](bugs/wide-overwrites-exhaust-heap.md)
 - [Read columns of wide segments stayed on the heap](bugs/wide-segments-retain-sections.md)
@@ -629,5 +697,5 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Writes of many small cells ended nodes, and then were refused](bugs/write-of-many-cells.md)
 - [Any writer could commit or abort another client's load](bugs/writer-ends-foreign-load.md)
 - [Inserts used up the disk's reserve, and then nothing could be read or dropped](bugs/writes-use-up-disk-reserve.md)
-- [Under `prefer latest`, a row with a wrong phone gives its address to another household (open)](bugs/wrong-phone-moves-other-household.md)
+- [Under `prefer latest`, a row with a wrong phone gave its address to another household](bugs/wrong-phone-moves-other-household.md)
 - [A change between yy/MM/dd and MM/dd/yy inserted stored dates again](bugs/year-first-feed-duplicates-rows.md)

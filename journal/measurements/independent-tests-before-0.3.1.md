@@ -1,6 +1,6 @@
 # Independent tests of 0.3.0 and of its fixes
 
-Each tester was a model that had written none of the code, and used real processes through the users' interfaces. The machine's load was 40 to 130 on 32 cores, so narrow races had few chances.
+Each tester was a model that had written none of the code, and used real processes through the users' interfaces. The machine's load was 40 to 160 on 32 cores, so narrow races had few chances.
 The bugs that they found have their own entries. Nearly all came from reading the code, and not from the random drivers.
 
 | Subject | Build | What held | Finds |
@@ -12,24 +12,35 @@ The bugs that they found have their own entries. Nearly all came from reading th
 | [Repairs](seven-nights-of-customers.md) | Fixed | 32 passes satisfied `verify` | 12, 5 of them regressions |
 | SQL and reads | Fixed | 19,648 writes under 22 faults, by a checker without planted errors; 1,795 expressions against PostgreSQL | 8, 3 of them regressions |
 | Backups and recovery | Fixed | 25 backups on SeaweedFS under 15,280 transactions and faults, and 8 restores; 5 recoveries; 14 faults of the engine's process | 3, 2 of them regressions |
+| The core, with overload | `157cb8e3` | 1.3 million writes and 33,000 reads under 146 faults, on heaps of 256 MiB to 4 GiB. Each planted error was caught; four checks had none | 4 outages, 1 of them a regression |
+| Clients and files | `157cb8e3` | 763 reads of changes under 23 faults; 396 loads and 247 undos against a model; 9,580 statements against PostgreSQL | 8, 6 of them in the undo |
+| The operator's procedures | `157cb8e3` | Every procedure of the manual, most under load and with a fault, and backups on SeaweedFS. None of 46,263 rows was lost | 6 |
+| Failure detection, locks and recovery | `52827e3f` | 534 loads, 9,713 inserts and 214 scans under 34 faults, also with mixed releases; 8 recoveries during splits | 5, 3 of them regressions |
+| Feeds and SQL | `406abb28` | Parquet, S3 and `--on-nodes` loads; divided batches; 978 statements against PostgreSQL | 7, 2 of them regressions |
+| [Repairs](seven-nights-of-customers.md) | `73025339` | One and three nodes gave equal logs | 7, 4 of them regressions |
+| Overload, indexes and locks | `b0b5655a` | 43,000 transactional writes and 1,075 lookups under 30 faults, on small heaps | 1 regression |
 
-`bench/rolling_upgrade.py` passed between `a7471cfe` and `03b78604`.
+That last tester also read each changed test. Most are as strict or stricter. `BusyNodeTest` no longer delays polls at a pass's start, `CsvSplitterTest` no longer draws the default escape scope, and one fixed case of a missed split became a seeded test.
+Later changes of `KeyModel`, `TransactionAdmissionTest` and two tests of `trust` and protected keys have no second reader.
+
+`bench/rolling_upgrade.py` passed from `a7471cfe` to `03b78604`, and to `02f64620`.
 
 ## Not tested
 
-Power loss, clock skew and corrupt disks; the admission of transactions, by anyone but its author; the Raft change for a full disk beside a dead node, outside the simulator; the review page in a browser;
-Object Lock outside a mock; and every fix of these testers' finds.
+Corrupt disks; the review page in a browser; Object Lock outside a mock; HTTP and exports to S3; the incremental plans against the full one under the new conditions of directives; and the fixes of the last three testers' finds.
+Power loss and clock skew were tested only [at 400 nodes](four-hundred-busy-nodes.md).
 
 ## Leads
 
 | Area | Lead |
 |---|---|
-| Locks | Under continuous loads and passes, a split waited 40 to 60 s for a table's lock. From reading, prepared shards refuse transactions until the deadline while another shard is unavailable |
-| Reads | From reading, `scanShard` on a handle from before a split reads several children without a cut, and a transaction with a skipped change needs the controller at `COMMIT` |
-| Drivers | psycopg2 stores `Decimal('1E+3')` as written. pgjdbc's `setTimestamp` has no type, so it compares bytes. Spark's `overwrite` drops the table, and then fails to create it |
-| SQL | `CASE ... 1.5 ELSE 2` prints `2.0`, and a variance above 10^20 fails |
-| Parquet | A pandas `Period` loads as its ordinal, and a polars `Int128` as hexadecimal, without a notice |
-| Purges | Values may remain in superseded rewrites, and in the votes of a promoted shard that missed the purge of another shard's row. A repeated purge that fails for good is forgotten |
-| Loads | Keys with over 4,096 events under `first`; `finalize` during a load or an undo; undos under chained rules; S3 objects that are added during a download |
-| Recovery | One truncated download fails `backups --verify`, with exit code 3. `backups` hides the intact backups of a mirror that never deletes, if a later manifest does not keep them |
-| Tests | `FeedModelTest` has one load per group of a rule. `bench engine pass` fails with "setting default changed the result", also in 0.3.0 |
+| Locks | From reading, the delay of a shared commit can hold the lock for longer than the minute that `repair` waits. A dry run of `--add-columns` once made 30 loads take 28 s. `cluster split` took over 70 s in three of four runs under two threads of faults |
+| Failover | An overloaded node whose outgoing connections are blocked keeps its leaders for 13 s, and such a worker delays a pass by a minute. From reading, a controller's leader with a slow disk no longer yields while an operation is open |
+| Reads | A cut of an ended version can get a spurious 40001. `split_table` takes two of the 1,024 states, and is refused only after 60 s of retries |
+| Memory | From reading, a follower's prepared parts can exceed their share. One of 36 filtered sorts failed with 53200 on 256 MiB |
+| SQL | A variance above 10^20 fails. `json_build_object` prints 18 fraction digits, `-2147483648` is a bigint, and `substr(x, NULL, -1)` fails |
+| Files | A list of Polars Int128 loads as hexadecimal. `c.csv` applies after `c-1.csv`, and `2027-1-9T930` after `T1030` |
+| Purges | Values may remain in the votes of a promoted shard that missed the purge of another shard's row |
+| Loads | `finalize` during a load or an undo. Under `merge`, an undo kept a spread value in 1 of 400 groups. The weights of `trust` are not in the lead of a vote that an undo computes |
+| Recovery | One truncated download fails `backups --verify`, with exit code 3. `backups` hides the intact backups of a mirror that never deletes, if a later manifest does not keep them. With two of four nodes upgraded, a pass waited for over 220 s |
+| Tests | `bench engine pass` fails with "setting default changed the result", also in 0.3.0 |

@@ -37,6 +37,17 @@ Each was seen once, and has no test.
 - With two `ignore`d values in a protected column, all rows lose their key.
 - A change from `Sam` to `Sma` spreads at 1:3.
 
+## A second independent test
+
+Another tester wrote a generator of its own, and ran one seed at `73025339`, before the fixes of its seven finds. The figures of 0.3.0 are in brackets.
+
+| | Precision | Recall | Plainly wrong, of 50 sampled rewrites of correct cells (model-labelled) |
+|---|---|---|--:|
+| No directives | 0.911 (0.897) | 0.781 (0.753) | 4, and 1 borderline |
+| `prefer latest` and `trust` | 0.929 (0.692) | 0.886 (0.729) | 2, and 1 borderline |
+
+Most of the others were real changes that had reached only some rows, or plausible errors in the newest row. 21 of the 50 under directives took another entity's street or surname at a confidence of 1.
+
 ## After the conditions of directives
 
 The author of [those fixes](../design/conditions-of-directives.md) repeated the large feeds at `015a4ced`, on three nodes and on a seed that no fix had seen. It is therefore no independent test. All 16 passes satisfied `verify`.

@@ -351,6 +351,18 @@ class SelectedValueTest {
         "Dalwinley", () -> assertThat(customers.table.getCell(row, "last")).isEqualTo("Harcor"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"12 Oak St, 12 Oak Ct", "12 4th St, 12 5th St"})
+  void newestMoveToASimilarStreetWins(String original, String revision) {
+    createTable(LATEST);
+    Map<String, String> record = with(drawOldCustomer(), "street", original);
+    List<Integer> rows = addRowsWithNewest(2, record, true, "street", revision);
+
+    customers.table.runPass();
+
+    expectFailure(original, () -> assertRecord(rows, with(record, "street", revision)));
+  }
+
   @Test
   void wrongPhoneInTheFirstLoadMovesNoHousehold() {
     createTable(LATEST);
