@@ -32,3 +32,21 @@ The history had five faults within two minutes: a power loss of the controller l
 | `add-node`, one and eight nodes | | | Exit code 0 after 1 and 2 s. The nodes were not started |
 
 In the first run, the controller had 16 leaders in 11 minutes, and each change restarted the passes. We blamed SQL scans for the 15,000 sockets per machine, but they came from the build of a global index.
+
+## With the longer handshake timeout
+
+The machines of `b0b5655a` then ran [the fix of the handshakes](../bugs/handshakes-collapse-merge.md) as a new cluster, with only 30 million rows, for lack of time. The number of connections does not depend on the rows.
+
+| Night | Merge, s | Commits of the 30 feeds | Pass, s | Fault |
+|---|--:|--:|--:|---|
+| 1 | 207 | 1 | 55 | None |
+| 2 | 91 | 1 | 38 | None |
+| 3 | About 80 | 1 | | A machine lost its power about 30 s into the merge, and was still down at its end |
+
+The first pass and those two took one attempt each. In the first merge, 238 batches had failed after two minutes, against 32,000 after four without the fix. Its two slowest machines still overflowed their listen queues, and shards repeated 384 stagings.
+Our guess is that the probes of silent nodes, which are TCP connections, fill those queues.
+
+## Not shown
+
+Three nights on 330 million rows; a machine that vanishes in a merge without resetting its connections; a pass that commits within 120 s across several faults; and 1,000 nodes.
+At 1,000 nodes with heaps of 400 MiB, the bound of 800 unauthenticated connections is below the number of peers.
