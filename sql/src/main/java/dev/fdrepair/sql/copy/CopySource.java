@@ -13,6 +13,7 @@ import dev.fdrepair.sql.type.TextDecoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -20,7 +21,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a COPY FROM, as the source of a bulk load.
+ * The rows of a COPY FROM, as the source of a bulk load. {@link #validateRows} must pass first.
  *
  * @param targetColumns the table's column for each field of a record
  */
@@ -30,6 +31,7 @@ public record CopySource(
   /** Returns the number of rows, or throws SqlException for the first malformed one. */
   public long validateRows(Consumer<String> noticeListener) {
     return readRows(
+        parseRecords(),
         (cells, _) -> {
           var _ = columns.extractKey(targetColumns, cells);
         },
@@ -49,9 +51,12 @@ public record CopySource(
   @Override
   public void readSplit(int split, RowSink sink) {
     var row = new RowBuilder(targetColumns.size());
+    CopyRecords records = parseRecords();
+    records.trustQuoting();
     readRows(
-        (cells, line) -> {
-          cells.forEach(row::addCell);
+        records,
+        (_, line) -> {
+          records.copyCells(row);
           row.emitRow(sink, line);
         },
         _ -> {});
@@ -64,13 +69,12 @@ public record CopySource(
 
   @CanIgnoreReturnValue
   private long readRows(
-      ObjLongConsumer<List<@Nullable Value>> consumer, Consumer<String> noticeListener) {
+      CopyRecords records, ObjLongConsumer<List<@Nullable Value>> consumer, Consumer<String> noticeListener) {
     long line = 1;
     long rowCount = 0;
     boolean hasSkippedHeader = false;
     List<@Nullable Value> firstHeader = null;
     try {
-      CopyRecords records = parseRecords();
       for (; records.hasNext(); line++) {
         List<@Nullable Value> cells = records.next();
         boolean isFinalEndMarker = cells.isEmpty() && !records.hasNext();
@@ -78,7 +82,7 @@ public record CopySource(
           break;
         }
         if (line == 1 && format.hasHeader()) {
-          firstHeader = cells;
+          firstHeader = new ArrayList<>(cells);
           checkHeader(cells);
         } else if (((cells.size() > 1 && cells.equals(firstHeader)) || header.isHeader(cells))
             && !(format.hasHeader() && records.isDeclaredRow())) {
@@ -108,14 +112,14 @@ public record CopySource(
                   describePosition(0, record)
                       + ": a quoted field is read as one cell, although its lines have the field count of a row; if quotes are ordinary characters in this data, add the option QUOTE E'\\b', and to confirm this reading, QUOTE '\"'"));
       return rowCount;
-    } catch (IOException | UncheckedIOException | SqlException failure) {
+    } catch (UncheckedIOException | SqlException failure) {
       SqlException cause = translateFailure(Throwables.getRootCause(failure));
       throw new SqlException(
           cause.getState(), "%s: %s", describePosition(0, line), cause.getMessage());
     }
   }
 
-  private CopyRecords parseRecords() throws IOException {
+  private CopyRecords parseRecords() {
     return format.isCsv()
         ? new CsvRecords(spool.openReader(), format, targetColumns.size())
         : new TextRecords(spool.openReader(), format, targetColumns.size());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * position of a field opens or closes a quoted section.
  */
 final class CsvRecords extends CopyRecords {
+  private final CopyFormat format;
   private final char quote;
   private final LiteralQuoteDetector detector;
   private boolean isQuotingDeclared;
@@ -31,11 +32,17 @@ final class CsvRecords extends CopyRecords {
 
   CsvRecords(Reader reader, CopyFormat format, int fieldCount) {
     super(reader, format, format.getQuote(), fieldCount);
+    this.format = format;
     quote = format.getQuote();
     detector =
         new LiteralQuoteDetector(
             format.delimiter(), Range.singleton(fieldCount), format.hasHeader() ? 1 : 0);
     isQuotingDeclared = format.statedQuote().isPresent();
+  }
+
+  @Override
+  void trustQuoting() {
+    isQuotingDeclared = true;
   }
 
   @Override
@@ -56,58 +63,80 @@ final class CsvRecords extends CopyRecords {
   }
 
   @Override
-  void readEscapedText(Reader reader, StringBuilder line) throws IOException {
+  void skipEscapedText() throws IOException {
     int character;
     do {
-      character = reader.read();
+      character = readCharacter();
       checkFormat(character >= 0, "unterminated CSV quoted field");
-      appendCharacter(line, character);
     } while (character != quote);
   }
 
   @Override
-  List<@Nullable Value> splitLine(String line, CopyFormat format) {
-    List<@Nullable Value> cells = new ArrayList<>();
-    var field = new StringBuilder();
-    boolean isInQuotes = false;
-    boolean hasQuotes = false;
+  void splitLine(char[] text, int start, int end, boolean hasEscape) {
     boolean isHeader = ++recordCount == 1 && format.hasHeader();
     Set<Integer> quotedIndexes = isHeader ? new HashSet<>() : Set.of();
     quotedFieldCount = 0;
-    detector.startField();
-    for (int index = 0; index <= line.length(); index++) {
-      if (index == line.length() || (!isInQuotes && line.charAt(index) == format.delimiter())) {
-        String text = field.toString();
-        quotedFieldCount += hasQuotes ? 1 : 0;
-        isLastFieldQuoted = hasQuotes;
-        if (isHeader && hasQuotes) {
-          quotedIndexes.add(cells.size());
+    isLastFieldQuoted = false;
+    for (int index = start; index <= end; index++) {
+      index = hasEscape ? addQuotableField(text, index, end) : addPlainField(text, index, end);
+      if (isLastFieldQuoted) {
+        quotedFieldCount++;
+        if (isHeader) {
+          quotedIndexes.add(getCells().size() - 1);
         }
-        if (index < line.length()) {
-          detector.startField();
-        }
-        addCell(cells, !hasQuotes && text.equals(format.nullText()) ? null : Value.of(text));
-        field.setLength(0);
-        hasQuotes = false;
-      } else if (line.charAt(index) != quote) {
-        detector.addCharacter(line.charAt(index));
-        field.append(line.charAt(index));
-      } else {
-        detector.addQuote();
-        if (!isInQuotes && hasQuotes && line.charAt(index - 1) == quote) {
-          field.append(quote);
-        }
-        isInQuotes = !isInQuotes;
-        hasQuotes = true;
       }
     }
-    detector.endRecord(recordCount);
+    if (!isQuotingDeclared) {
+      detector.endRecord(recordCount);
+    }
     if (isHeader) {
       headerQuotedFieldCount = quotedFieldCount;
-      hasMarkedHeader = hasQuotingMark(cells, quotedIndexes, format);
+      hasMarkedHeader = hasQuotingMark(getCells(), quotedIndexes, format);
       isQuotingDeclared |= hasMarkedHeader;
     }
-    return cells;
+  }
+
+  /** Adds a field of a record without quotes, and returns the index after it. */
+  private int addPlainField(char[] text, int start, int recordEnd) {
+    int end = findDelimiter(start, recordEnd);
+    if (!isQuotingDeclared) {
+      detector.addField(text, start, end - start, /* isQuoted= */ false);
+    }
+    addPlainCell(start, end);
+    return end;
+  }
+
+  /** Adds a field without its quoting, and returns the index after it. */
+  private int addQuotableField(char[] text, int start, int recordEnd) {
+    if (!isQuotingDeclared) {
+      detector.startField();
+    }
+    boolean isInQuotes = false;
+    int lastQuoteIndex = -1;
+    int cellEnd = start;
+    int index = start;
+    for (; index < recordEnd && (isInQuotes || text[index] != format.delimiter()); index++) {
+      char character = text[index];
+      if (!isQuotingDeclared) {
+        detector.addCharacter(character);
+      }
+      if (character != quote) {
+        text[cellEnd++] = character;
+        continue;
+      }
+      if (!isInQuotes && lastQuoteIndex >= 0 && lastQuoteIndex == index - 1) {
+        text[cellEnd++] = quote;
+      }
+      isInQuotes = !isInQuotes;
+      lastQuoteIndex = index;
+    }
+    isLastFieldQuoted = lastQuoteIndex >= 0;
+    if (isLastFieldQuoted) {
+      addCell(start, cellEnd - start);
+    } else {
+      addPlainCell(start, cellEnd);
+    }
+    return index;
   }
 
   /** Whether the header is that of an export which declares its quoting. */

@@ -22,8 +22,8 @@ import java.nio.file.StandardOpenOption;
 public final class Spool implements AutoCloseable {
   private static final int SPACE_CHECK_BYTES = 1 << 20;
 
-  /** The JDK caches a direct buffer of the largest write until the connection's thread ends. */
-  private static final int MAX_WRITE_BYTES = 1 << 16;
+  /** The JDK caches a direct buffer of the largest transfer until the connection's thread ends. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 16;
 
   private final FileChannel file;
   private final FileStore fileStore;
@@ -43,19 +43,19 @@ public final class Spool implements AutoCloseable {
     }
   }
 
-  /**
-   * Appends {@code chunk}, unless the file is larger than the space that it leaves to the shards.
-   */
   public long getSize() {
     return size;
   }
 
+  /**
+   * Appends {@code chunk}, unless the file is larger than the space that it leaves to the shards.
+   */
   public void appendChunk(ByteBuffer chunk) {
     try {
       long oldSize = size;
       while (chunk.hasRemaining()) {
         int byteCount =
-            file.write(chunk.slice(chunk.position(), Math.min(chunk.remaining(), MAX_WRITE_BYTES)));
+            file.write(chunk.slice(chunk.position(), Math.min(chunk.remaining(), MAX_TRANSFER_BYTES)));
         chunk.position(chunk.position() + byteCount);
         size += byteCount;
       }
@@ -72,8 +72,12 @@ public final class Spool implements AutoCloseable {
   }
 
   /** Returns the text from its beginning. The caller must not close the reader. */
-  Reader openReader() throws IOException {
-    return Channels.newReader(file.position(0), UTF_8);
+  Reader openReader() {
+    try {
+      return Channels.newReader(file.position(0), UTF_8.newDecoder(), MAX_TRANSFER_BYTES);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Override

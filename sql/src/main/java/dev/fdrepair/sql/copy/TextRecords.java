@@ -4,6 +4,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.TextDecoding;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,42 +14,48 @@ import org.jspecify.annotations.Nullable;
 final class TextRecords extends CopyRecords {
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
 
-  private String lastField = "";
+  private final char delimiter;
+  private boolean isDeclaredRow;
 
   TextRecords(Reader reader, CopyFormat format, int fieldCount) {
     super(reader, format, '\\', fieldCount);
+    delimiter = format.delimiter();
   }
 
   @Override
   boolean isDeclaredRow() {
-    return OCTAL_ESCAPE.matcher(lastField).lookingAt();
+    return isDeclaredRow;
   }
 
   @Override
-  void readEscapedText(Reader reader, StringBuilder line) throws IOException {
-    int escapedCharacter = reader.read();
-    checkFormat(escapedCharacter >= 0, "the data ends with a backslash");
-    appendCharacter(line, escapedCharacter);
+  void skipEscapedText() throws IOException {
+    checkFormat(readCharacter() >= 0, "the data ends with a backslash");
   }
 
   @Override
-  List<@Nullable Value> splitLine(String line, CopyFormat format) {
-    List<@Nullable Value> cells = new ArrayList<>();
-    int start = 0;
-    for (int index = 0; index <= line.length(); index++) {
-      if (index == line.length() || line.charAt(index) == format.delimiter()) {
-        String field = line.substring(start, index);
-        lastField = field;
-        addCell(
-            cells,
-            field.equals(format.nullText())
-                ? null
-                : Value.of(TextDecoding.unescapeCopyField(field)));
-        start = index + 1;
-      } else if (line.charAt(index) == '\\') {
-        index++;
+  void splitLine(char[] text, int start, int end, boolean hasEscape) {
+    for (int fieldStart = start, index = start; index <= end; fieldStart = ++index) {
+      boolean isEscaped = false;
+      for (; index < end && text[index] != delimiter; index++) {
+        if (text[index] == '\\') {
+          isEscaped = true;
+          index++;
+        }
+      }
+      isDeclaredRow =
+          index == end
+              && isEscaped
+              && OCTAL_ESCAPE
+                  .matcher(CharBuffer.wrap(text, fieldStart, index - fieldStart))
+                  .lookingAt();
+      if (isEscaped && !isNullText(fieldStart, index)) {
+        String cell =
+            TextDecoding.unescapeCopyField(new String(text, fieldStart, index - fieldStart));
+        cell.getChars(0, cell.length(), text, fieldStart);
+        addCell(fieldStart, cell.length());
+      } else {
+        addPlainCell(fieldStart, index);
       }
     }
-    return cells;
   }
 }
