@@ -248,12 +248,13 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Whether a pass, another foreground job or a load leaves no core for the warm-up, or leaders are
-   * moving.
+   * Whether a job or a load leaves no core for the warm-up, or leaders are moving. The build of an
+   * index counts too, because it would get only half of the cores, and all nodes wait for it.
    */
   boolean isBusy() {
     return start.hasRecentElection()
         || workers.hasForegroundWorker()
+        || workers.hasRunningWorker()
         || (loads.isWritingRows() && environment.scheduler().getParallelism() < MANY_CORES_COUNT);
   }
 

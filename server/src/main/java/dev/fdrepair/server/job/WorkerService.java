@@ -115,7 +115,7 @@ public final class WorkerService {
         JobMethods.FINISH, request -> CompletableFuture.completedFuture(finishJob(request)));
   }
 
-  synchronized boolean hasRunningWorker() {
+  public synchronized boolean hasRunningWorker() {
     // The heap that a cancelled worker still holds is no reason to abort its successor.
     return cancelledWorkersEnded.isDone()
         && workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());

@@ -18,21 +18,7 @@ class PacedOutputTest {
 
   @Test
   void pauseAfterEachSyncFollowsItsTimeUpToALimit() {
-    var output =
-        new PacedOutput(
-            Reflection.newProxy(Scheduler.class, (_, _, _) -> elapsedTime.toNanos()),
-            Reflection.newProxy(
-                Disk.OutputFile.class,
-                (_, method, _) -> {
-                  if (method.getName().equals("sync")) {
-                    elapsedTime = elapsedTime.plus(syncTime);
-                  }
-                  return null;
-                }),
-            pause -> {
-              pauses.add(pause);
-              elapsedTime = elapsedTime.plus(pause);
-            });
+    PacedOutput output = createOutput();
 
     appendMebibytes(output, 12);
     syncTime = Duration.ofSeconds(3);
@@ -40,6 +26,35 @@ class PacedOutputTest {
 
     assertThat(pauses)
         .containsExactly(Duration.ofMillis(40), Duration.ofMillis(40), Duration.ofSeconds(2));
+  }
+
+  @Test
+  void slowDiskPausesForLittleMoreThanItsSyncAndSlowAppendsAddNothing() {
+    PacedOutput output = createOutput();
+    syncTime = Duration.ofMillis(200);
+
+    appendMebibytes(output, 3);
+    elapsedTime = elapsedTime.plusSeconds(1);
+    appendMebibytes(output, 3);
+
+    assertThat(pauses).containsExactly(Duration.ofMillis(240));
+  }
+
+  private PacedOutput createOutput() {
+    return new PacedOutput(
+        Reflection.newProxy(Scheduler.class, (_, _, _) -> elapsedTime.toNanos()),
+        Reflection.newProxy(
+            Disk.OutputFile.class,
+            (_, method, _) -> {
+              if (method.getName().equals("sync")) {
+                elapsedTime = elapsedTime.plus(syncTime);
+              }
+              return null;
+            }),
+        pause -> {
+          pauses.add(pause);
+          elapsedTime = elapsedTime.plus(pause);
+        });
   }
 
   private static void appendMebibytes(PacedOutput output, int count) {

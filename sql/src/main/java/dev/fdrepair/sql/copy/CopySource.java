@@ -10,7 +10,6 @@ import dev.fdrepair.sql.relation.Columns;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.TextDecoding;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -69,7 +68,9 @@ public record CopySource(
 
   @CanIgnoreReturnValue
   private long readRows(
-      CopyRecords records, ObjLongConsumer<List<@Nullable Value>> consumer, Consumer<String> noticeListener) {
+      CopyRecords records,
+      ObjLongConsumer<List<@Nullable Value>> consumer,
+      Consumer<String> noticeListener) {
     long line = 1;
     long rowCount = 0;
     boolean hasSkippedHeader = false;

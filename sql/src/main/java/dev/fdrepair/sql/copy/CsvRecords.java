@@ -6,7 +6,6 @@ import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

@@ -55,7 +55,8 @@ public final class Spool implements AutoCloseable {
       long oldSize = size;
       while (chunk.hasRemaining()) {
         int byteCount =
-            file.write(chunk.slice(chunk.position(), Math.min(chunk.remaining(), MAX_TRANSFER_BYTES)));
+            file.write(
+                chunk.slice(chunk.position(), Math.min(chunk.remaining(), MAX_TRANSFER_BYTES)));
         chunk.position(chunk.position() + byteCount);
         size += byteCount;
       }

@@ -1,14 +1,10 @@
 package dev.fdrepair.sql.copy;
 
-import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.TextDecoding;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Parses COPY's text format. */
 final class TextRecords extends CopyRecords {

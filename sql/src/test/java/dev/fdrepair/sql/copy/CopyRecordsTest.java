@@ -34,7 +34,8 @@ class CopyRecordsTest {
     String record = isCsv ? "é😀,,\"\",\"a\"\"\r\n,\"b\r\n" : "é😀\t\\N\t\t\\141\"\\r\\\n,b\r\n";
     int recordCount = 5_000;
     for (int padding = 0; padding < record.length(); padding++) {
-      CopyRecords records = parseText(isCsv, "x".repeat(padding) + "\n" + record.repeat(recordCount));
+      CopyRecords records =
+          parseText(isCsv, "x".repeat(padding) + "\n" + record.repeat(recordCount));
       var _ = records.next();
       List<List<@Nullable Value>> rows = new ArrayList<>();
       while (records.hasNext()) {
