@@ -212,6 +212,21 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether the shards learn which columns each file of a load lacks, and the files' order. */
+  public boolean describesLoadFiles() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether the shards count the rows that account for a doubtful rewrite in a load's undo. */
+  public boolean countsIndependentRows() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether the catalog records the order of the loads that wait for a table's lock. */
+  public boolean queuesLoads() {
+    return isAtLeast(V9);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }
