@@ -22,4 +22,21 @@ The tester of the clients found three more kinds of name that the rules for code
 Refusing every directory whose numeric and text orders differ would have been simpler, but would stop hexadecimal counters, which 0.3.0 orders correctly.
 The next tester found times of several precisions after a date, such as `_083015` and `_0900`, and two more forms of a fraction. They are text again, as in 0.3.0, if all of the numbers are valid times.
 
-**Still open.** `b9p10` follows `b10p1`, because both look like codes of one length (`ordersNumbersAroundALetterByValue` is an expected failure). Refusing such names only if their files share a key was not tried.
+## Names with two orders
+
+After four rounds of such rules, `b9p10` still followed `b10p1`, `2027-1-9T930` followed `T1030`, `c.csv` followed `c-1.csv`, and the roll counter `.9` followed `.11`. The wrong guess was that every set of names has one right order.
+`b9e10` and `b10e1` are two counters or one hexadecimal code, and a log rotation makes `c.csv` the newest file, while a download makes it the oldest.
+
+`DigitReading` now has a third answer. Only padding, a long code or a precise time proves text, and numbers around the same letter are counters. For the rest, the client sorts the names in each way that they can mean,
+and the shards refuse a key whose differing rows are in two files that these orders disagree on. The same check covers three kinds of name that nobody had reported: dates with the year last, names of months, and the order of text in which a
+shell expands `c-*.csv`.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse the directory | Stops files that share no key, which most loads have |
+| Refuse in the client if the load has any duplicates | Needs no message, but refuses duplicates within one file, and misses ties under `--if-newer` |
+| **Check each key on its shard** | Chosen. Only a plan with several orders costs anything |
+
+**Cost.** `c-10.csv c-9.csv` can no longer be passed in that order if they differ in a key's row. Until `finalize`, such files load in the likelier order.
+
+**Test.** `AmbiguousFileTest`.

@@ -15,9 +15,12 @@ has the bytes of a changed key, so the load is refused if it inserts a row with 
 The tester of this fix found that a new key which the load had first deleted did not count as inserted (`keyChangeFailsAlsoIfTheLoadHasDeletedTheNewKey`).
 Pairing the two events by adjacent lines or by equal cells was rejected: they can be in different files, and a trigger can change other cells.
 
-**Still open.** The shards do not know whether an inserted row lacks a cell because of a placeholder or because its file lacks the column, so a feed without an operation column whose files differ gets only the notice.
-So does one whose placeholder is empty, which every insert with a NULL has too (`changedKeyFailsWithAnEmptyPlaceholder` is an expected failure).
+Two kinds of feed still got only the notice. In one without an operation column whose files differ, the shards could not tell a placeholder from a column that the file lacks; the plan now lists each file's missing columns.
+The other has an empty placeholder. Refusing each of its inserts with an empty cell was the simple rule, but it stops the feeds in which empty means "keep", whose inserts nearly all have one. So the shards return hashes of the cells of
+deleted rows and of such inserts, and `KeyChangeCheck` refuses a pair that agrees in all other cells. Allowing one different cell was considered: two rows that share only a country and a status would then pair.
+
+**Still open.** Under an empty placeholder, a key change that also changes another cell has the bytes of a deletion and an unrelated insert (`changedKeyFailsWithAnEmptyPlaceholderAlsoIfAnotherCellHasChanged` is an expected failure).
 
 **Cost.** Only rows with a placeholder are checked. A change feed that marks the missing cells of inserts with its placeholder must leave them empty.
 
-**Test.** `AmbiguousEventTest.changedKeyWithAPlaceholderFailsTheLoadAlthoughItMayRejectRows`, `changedKeyFailsWithAnyPlaceholderAndWithoutAnOperation` and `insertedRowWithAnUnchangedCellIsReported`.
+**Test.** `AmbiguousEventTest.changedKeyWithAPlaceholderFailsTheLoadAlthoughItMayRejectRows`, `changedKeyFailsWithAnyPlaceholderAndWithoutAnOperation`, `changedKeyFailsWithAnEmptyPlaceholder`, `AmbiguousFileTest.keyChangeFailsWithoutAnOperationIfTheFilesHaveDifferentColumns` and `insertedRowWithAnUnchangedCellIsReported`.

@@ -14,7 +14,11 @@ A feed that also changed most rows still passed. One agreeing column now suffice
 The first version probed only n + 1 and compared a column with arbitrary rows. A tester showed that it refused a second region with the same check digits, or the same range of numbers for each product.
 The probes now cover the next ten numbers, and a column in which they agree is no evidence (`secondRegionMayShareCheckDigitsAndRangesOfNumbers`).
 
+Only the first three columns were compared, and none if the load had a unique column, so a feed with new amounts and times passed although every name agreed. Pairs with an affix now compare up to 64 columns of any kind, and only
+after the first scan has found such a pair (`refusesKeysWithAnAffixIfOnlyTheLastOfManyColumnsIsEqual`).
+
 **Still open.** With consecutive numbers and no agreeing column, the input is that of a new region, byte for byte. Refusing both would stop every table with integer keys that gets a second source with a prefix.
+`refusesConsecutiveKeysWithAnAffixIfEveryColumnHasChanged` is an expected failure.
 
 **Cost.** A load of keys with 10 or 13 digits into a table with integers of other lengths is now scanned. One whose numbers pair with stored ones has up to two more scans of the keys.
 

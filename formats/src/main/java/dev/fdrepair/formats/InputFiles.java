@@ -280,11 +280,24 @@ public final class InputFiles implements RowSource {
               .setColumnCount(getColumnMapping(index).size())
               .addAllNewColumnNames(columnNames.subList(columnCount, newColumnCount))
               .setHeaderLocation(newColumnCount > columnCount ? file.describeHeader() : "")
+              .setRelativeNameLength(
+                  inputPaths.get(index).isArgument()
+                      ? 0
+                      : getRelativePath(index).toString().length())
+              .addAllMissingColumns(listMissingColumns(index))
               .build());
       firstSplit += file.getSplitCount();
       columnCount = newColumnCount;
     }
     return sourceFiles;
+  }
+
+  private List<Integer> listMissingColumns(int fileIndex) {
+    Set<Integer> columns = Set.copyOf(getColumnMapping(fileIndex));
+    return IntStream.range(0, columnNames.size())
+        .filter(column -> !columns.contains(column))
+        .boxed()
+        .toList();
   }
 
   @Override

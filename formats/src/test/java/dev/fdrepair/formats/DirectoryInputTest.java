@@ -1,6 +1,5 @@
 package dev.fdrepair.formats;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +39,10 @@ class DirectoryInputTest {
         "1767225600.25 1767225600.5",
         "2027-01-09T08-30-00.25 2027-01-09T08-30-00.5",
         "2027-01-09.9 2027-01-09.10",
+        "b9p10 b10p1",
+        "b9p9 b9p10 b10p1",
+        "2027-1-9T930 2027-1-9T1030",
+        "c c-1 c-2 c-10",
         "batch-2a batch-9 batch-10",
         "09 0a 10 a0",
         "2027-01-10_083015 2027-01-10_0900",
@@ -74,15 +77,6 @@ class DirectoryInputTest {
         .hasMessageContainingAll("lacks 1 of the 2 parts", "part-00001-of-00002");
     assertThat(new InputFiles(files, CsvOptions.DEFAULT).getNotices())
         .anyMatch(notice -> notice.contains("lacks 1 of the 2 parts"));
-  }
-
-  /** These names have one length, as hexadecimal counters do. */
-  @Test
-  void ordersNumbersAroundALetterByValue() throws IOException {
-    List<Path> expectedFiles = writeFiles("b9p10 b10p1");
-
-    expectFailure(
-        "b10p1", () -> assertThat(InputFiles.listPaths(directory)).isEqualTo(expectedFiles));
   }
 
   @Test

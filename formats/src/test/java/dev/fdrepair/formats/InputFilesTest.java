@@ -407,23 +407,50 @@ class InputFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "Bo,\"Lee, Bob\"\n"})
-  void reportsACellWhoseLinesHaveTheFieldCountOfARow(String otherRow) throws IOException {
-    String street = otherRow.isEmpty() ? "12 Main St" : "Main St";
-    Path file = writeFile("items.csv", "name,text\nAl,\"" + street + "\nTroy, NY\"\n" + otherRow);
-    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "12 Main St/Troy, NY|",
+        "Main St/Troy, NY|",
+        "12 Rue Cler/Paris, France|",
+        "Hauptplatz 1/Graz, Austria|",
+        "Called/Paid, thanks|Bo,\"Called/Waiting\"/"
+      })
+  void reportsACellWhoseLinesHaveTheFieldCountOfARow(String cell, String otherRow)
+      throws IOException {
+    String rows = "name,text/Al,\"" + cell + "\"/" + (otherRow == null ? "" : otherRow);
+    var input =
+        new InputFiles(
+            List.of(writeFile("items.csv", rows.replace('/', '\n'))), CsvOptions.DEFAULT);
 
-    assertThat(readRows(input)).contains(createRow("Al", street + "\nTroy, NY"));
+    assertThat(readRows(input)).contains(createRow("Al", cell.replace('/', '\n')));
     assertThat(input.getFiles().getFirst().getRowNotices())
         .singleElement()
         .asString()
         .contains("items.csv:2:", "--quote none");
   }
 
-  /** The bytes have the form of {@code Al,"12 Main St⏎Troy, NY"}, which is one row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Ines,\"2 Shelves\nConrad, Lamp\"\n",
+        "Ines,\"2 Shelves\nConrad, TV\"\n",
+        "Ines,\"2 Shelves\nConrad, Lamp 2000\"\n",
+        "Ines,\"Shelf\nConrad, Lamp\"\nBo,\"Desk, oak\"\nCy,\"Desk, ash\"\nDi,\"Desk, elm\"\n"
+      })
+  void refusesStrayQuotesAroundAPaddedRowBesideNumbersOrQuotedDelimiters(String rows)
+      throws IOException {
+    for (String otherRows : List.of("", "Ed,Chair\n".repeat(40))) {
+      Path file = writeFile("items.csv", "name,item\n" + rows + otherRows);
+
+      assertThatThrownBy(() -> readRows(file)).hasMessageContainingAll(".csv:2:", "--quote none");
+    }
+  }
+
+  /** These bytes are also one row with an address in the town of Conrad. */
   @Test
   void strayQuotesAroundAPaddedRowThatLooksLikeAnAddressJoinNoRows() throws IOException {
-    Path file = writeFile("items.csv", "name,item\nInes,\"2 Shelves\nConrad, Lamp\"\n");
+    Path file = writeFile("items.csv", "name,address\nInes,\"2 Oak St\nConrad, Elm St\"\n");
 
     expectFailure(
         "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> readRows(file)));

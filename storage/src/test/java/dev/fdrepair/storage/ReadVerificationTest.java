@@ -108,7 +108,9 @@ class ReadVerificationTest {
           () -> writer.computeEffect(new StagingBase(fixture.store), 0, /* comparesCells= */ false);
 
       assertThat(counter.get())
-          .isEqualTo(new LoadEffect(1, 3, 0, 0, 0, 0, List.of(), List.of(), List.of()));
+          .isEqualTo(
+              new LoadEffect(
+                  1, 3, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of()));
       checkDetection(storedFiles, counter);
     }
   }

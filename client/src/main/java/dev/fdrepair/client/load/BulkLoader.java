@@ -250,6 +250,7 @@ public final class BulkLoader {
         new ArrayList<>(
             new NearDuplicateCheck(calls, controller, plan, shards)
                 .checkInserts(stager.getInput(), layout));
+    KeyChangeCheck.checkInserts(shards, stager.getInput());
     Placeholders.describeIncompleteInserts(plan, shards).ifPresent(notices::add);
     List<ColumnChange> changes = ColumnChange.sumChanges(shards, plan, layout);
     ColumnChange.checkShares(changes, plan);
@@ -306,6 +307,11 @@ public final class BulkLoader {
             .createPlan(Schemas.fromTable(table), layout)
             .setShardCount(shardCount)
             .setMaxBadRowCount(maxRejectCount);
+    if (shardMap.getClusterVersion().describesLoadFiles()) {
+      layout.addFileDetails(plan);
+      plan.setMaxKeyChangeCellCount(
+          KeyChangeCheck.getCellCountPerShard(request.settings(), shardCount));
+    }
     if (table.getVersion() > 0
         && !history.getAllowsNearDuplicates()
         && !request.settings().getAllowsNearDuplicates()) {

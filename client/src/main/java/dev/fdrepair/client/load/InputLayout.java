@@ -5,6 +5,7 @@ import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.client.load.proto.SourceFile;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,47 @@ public final class InputLayout {
         parts.stream()
             .flatMap(part -> part.getFilesList().stream())
             .anyMatch(file -> file.getColumnCount() < columnNames.size()));
+  }
+
+  /** Adds what the shards need to find ambiguous input. {@code plan} has its columns. */
+  void addFileDetails(LoadPlan.Builder plan) {
+    Map<String, SourceFile> filesByName = new LinkedHashMap<>();
+    Map<String, BitSet> missingIndexesByName = new LinkedHashMap<>();
+    for (SourceDescription part : parts) {
+      List<Integer> indexes =
+          ColumnNames.resolveColumns(columnNames, part.getColumnNamesList(), part.getLocation());
+      var absentIndexes = new BitSet();
+      absentIndexes.set(0, columnNames.size());
+      indexes.forEach(absentIndexes::clear);
+      for (SourceFile file : part.getFilesList()) {
+        filesByName.putIfAbsent(file.getName(), file);
+        BitSet missingIndexes =
+            missingIndexesByName.computeIfAbsent(file.getName(), _ -> new BitSet());
+        missingIndexes.or(absentIndexes);
+        file.getMissingColumnsList().forEach(column -> missingIndexes.set(indexes.get(column)));
+      }
+    }
+    plan.addAllPossibleOrders(PossibleOrders.listOrders(List.copyOf(filesByName.values())));
+    Map<BitSet, LoadPlan.MissingColumns.Builder> groups = new LinkedHashMap<>();
+    int file = 0;
+    for (BitSet missingIndexes : missingIndexesByName.values()) {
+      if (!missingIndexes.isEmpty()) {
+        groups
+            .computeIfAbsent(missingIndexes, _ -> addMissingColumns(plan, missingIndexes))
+            .addFiles(file);
+      }
+      file++;
+    }
+  }
+
+  private static LoadPlan.MissingColumns.Builder addMissingColumns(
+      LoadPlan.Builder plan, BitSet sourceIndexes) {
+    LoadPlan.MissingColumns.Builder group = plan.addMissingColumnsBuilder();
+    sourceIndexes.stream()
+        .map(plan::getSourceCells)
+        .filter(cell -> cell >= 0)
+        .forEach(cell -> group.addColumns(plan.getColumns(cell)));
+    return group;
   }
 
   RejectedRow toRejectedRow(BadRow row) {

@@ -29,10 +29,10 @@ public final class LiteralQuoteDetector {
   /** A quote after a longer number, such as a postal code, is no inch mark. */
   private static final int MAX_SIZE_DIGIT_COUNT = 3;
 
-  private static final int MIN_POSTAL_CODE_DIGIT_COUNT = 4;
+  /** Fewer records of several lines can all be accidents. */
+  private static final int MIN_MULTILINE_RECORD_COUNT = 3;
 
-  /** Fewer records between quotes can all be accidents. */
-  private static final int MIN_QUOTED_RECORD_COUNT = 3;
+  private static final int MAX_ADDRESS_LENGTH = 256;
 
   private static final long LAYOUT_MULTIPLIER = 1_000_003;
 
@@ -59,8 +59,7 @@ public final class LiteralQuoteDetector {
    * @param delimiterStyles those of the delimiters between quotes
    * @param hasInchMark whether a quote after the first line follows a small number
    * @param isAligned whether the fields of all those lines are as long as those of the first line
-   * @param hasCellShape whether it has a line that is no row, a quoted text that starts with a
-   *     house number, or a postal code after the first line
+   * @param hasCellShape whether it has a line that is no row, or an address
    */
   private record Candidate(
       int firstFieldTypes,
@@ -86,6 +85,7 @@ public final class LiteralQuoteDetector {
   private int inputDelimiterStyles = BEFORE_TEXT;
   private long recordCount;
   private long quotedRecordCount;
+  private long multilineRecordCount;
   private long candidateRecordCount;
 
   private int lineCount;
@@ -98,8 +98,11 @@ public final class LiteralQuoteDetector {
   private boolean isFirstFieldMultiline;
   private boolean hasInchMark;
   private boolean isAligned;
-  private boolean hasAddressNumber;
-  private char previousCharacter;
+
+  /** The record's first characters from its first quote on. */
+  private final char[] quotedText = new char[MAX_ADDRESS_LENGTH];
+
+  private int quotedTextLength;
   private long firstLineLayout;
 
   /** The digits that directly precede the next character. */
@@ -170,7 +173,6 @@ public final class LiteralQuoteDetector {
   public void startField() {
     addDelimiterStyle(BEFORE_TEXT);
     digitCount = 0;
-    previousCharacter = delimiter;
     previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
     startLineField();
   }
@@ -185,11 +187,9 @@ public final class LiteralQuoteDetector {
     hasInchMark |=
         character == '"' && lineCount > 0 && digitCount > 0 && digitCount <= MAX_SIZE_DIGIT_COUNT;
     digitCount = Character.isDigit(character) ? digitCount + 1 : 0;
-    hasAddressNumber |=
-        lineCount == 0
-            ? digitCount > 0 && previousCharacter == '"' && lineFieldCount > 1
-            : digitCount >= MIN_POSTAL_CODE_DIGIT_COUNT;
-    previousCharacter = character;
+    if (quotedTextLength == 0 ? character == '"' : quotedTextLength < quotedText.length) {
+      quotedText[quotedTextLength++] = character;
+    }
     if (character == '\n' || character == '\r') {
       hasQuotedSeparator = true;
       endLine();
@@ -234,6 +234,7 @@ public final class LiteralQuoteDetector {
       inputDelimiterStyles |= unquotedDelimiterStyles;
     }
     quotedRecordCount += hasQuotedSeparator ? 1 : 0;
+    multilineRecordCount += lineCount > 1 ? 1 : 0;
     if (rowCount >= 2 && 2 * rowCount > lineCount) {
       candidateRecordCount++;
       firstLineByCandidate.putIfAbsent(
@@ -243,7 +244,8 @@ public final class LiteralQuoteDetector {
               rowCount,
               hasInchMark,
               isAligned,
-              hasAddressNumber || rowCount < lineCount,
+              rowCount < lineCount
+                  || PostalAddresses.hasAddress(new String(quotedText, 0, quotedTextLength)),
               isFirstFieldMultiline),
           line);
     }
@@ -254,7 +256,7 @@ public final class LiteralQuoteDetector {
     unquotedDelimiterStyles = 0;
     hasQuotedSeparator = false;
     hasInchMark = false;
-    hasAddressNumber = false;
+    quotedTextLength = 0;
     lineFieldCount = 0;
     isLineBlank = false;
   }
@@ -299,11 +301,12 @@ public final class LiteralQuoteDetector {
             && !candidate.isAligned()
             && (delimiter == ',' || quotedRecordCount > 1);
     // A space after one delimiter is no evidence by itself, because rows can be padded irregularly.
+    // Nor is a quoted delimiter elsewhere, because some writers quote only those cells.
     boolean hasQuotingEvidence =
         candidate.hasCellShape()
             || candidate.isFirstFieldMultiline()
-            || quotedRecordCount > candidateRecordCount
-            || quotedRecordCount >= MIN_QUOTED_RECORD_COUNT;
+            || multilineRecordCount > candidateRecordCount
+            || multilineRecordCount >= MIN_MULTILINE_RECORD_COUNT;
     boolean isConfirmed =
         hasOtherFirstFields
             ? recordCount >= MIN_RECORD_COUNT || quotedRecordCount > 1

@@ -52,6 +52,7 @@ final class NearDuplicateCheck {
   private static final double MIN_UNIQUE_SHARE = 0.95;
 
   private static final int MAX_COMPARED_COLUMN_COUNT = 3;
+  private static final int MAX_AFFIX_COLUMN_COUNT = 64;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
 
   private final NodeCalls calls;
@@ -86,8 +87,16 @@ final class NearDuplicateCheck {
     }
     NearDuplicateRequest.Builder request = createRequest();
     int maxStride = Math.max(1, sample.size() / EXPECTED_MATCH_COUNT);
-    if (findMatches(request.setMaxStride(maxStride)).isEmpty()) {
+    List<Match> screenedMatches = findMatches(request.setMaxStride(maxStride));
+    if (screenedMatches.isEmpty()) {
       return List.of();
+    }
+    if (screenedMatches.stream().anyMatch(Match::getIsAffix)) {
+      // Any column that the feed has left unchanged can show that the pairs are the same rows.
+      listColumns().stream()
+          .filter(column -> column.getCellHashesList().stream().distinct().count() > 1)
+          .limit(MAX_AFFIX_COLUMN_COUNT)
+          .forEach(request::addRepeatingColumns);
     }
     List<Match> matches = findMatches(request.clearMaxStride());
     List<Match> nearDuplicates = selectNearDuplicates(matches, request);
@@ -115,27 +124,23 @@ final class NearDuplicateCheck {
     NearDuplicateRequest.Builder request =
         NearDuplicateRequest.newBuilder().setId(plan.getId()).setComparesAffixes(true);
     sample.forEach(row -> request.addAllKeyCells(row.getKeyList()));
-    List<NearDuplicateRequest.ComparedColumn> columns =
-        IntStream.range(0, sample.getFirst().getCellHashesCount())
-            .filter(cell ->
-                !plan.hasIfNewerColumn() || plan.getColumns(cell) != plan.getIfNewerColumn())
-            .mapToObj(cell ->
-                NearDuplicateRequest.ComparedColumn.newBuilder()
-                    .setColumn(plan.getColumns(cell))
-                    .addAllCellHashes(Lists.transform(sample, row -> row.getCellHashes(cell)))
-                    .build())
-            .toList();
-    columns.stream()
+    listColumns().stream()
         .filter(column -> isMostlyUnique(column.getCellHashesList()))
         .limit(MAX_COMPARED_COLUMN_COUNT)
         .forEach(request::addColumns);
-    if (request.getColumnsCount() == 0) {
-      columns.stream()
-          .filter(column -> column.getCellHashesList().stream().distinct().count() > 1)
-          .limit(MAX_COMPARED_COLUMN_COUNT)
-          .forEach(request::addRepeatingColumns);
-    }
     return request;
+  }
+
+  private List<NearDuplicateRequest.ComparedColumn> listColumns() {
+    return IntStream.range(0, sample.getFirst().getCellHashesCount())
+        .filter(
+            cell -> !plan.hasIfNewerColumn() || plan.getColumns(cell) != plan.getIfNewerColumn())
+        .mapToObj(cell ->
+            NearDuplicateRequest.ComparedColumn.newBuilder()
+                .setColumn(plan.getColumns(cell))
+                .addAllCellHashes(Lists.transform(sample, row -> row.getCellHashes(cell)))
+                .build())
+        .toList();
   }
 
   /** The hash 0 is that of an empty cell. */

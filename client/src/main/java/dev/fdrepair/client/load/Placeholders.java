@@ -90,7 +90,12 @@ final class Placeholders {
         "%d of the inserted rows get NULL for an --unchanged-value placeholder%s, because they have no stored value to keep"
             .formatted(
                 rowCount,
-                plan.getHasPartialFiles() ? " or for a column that their file lacks" : ""));
+                countsMissingColumns(plan) ? " or for a column that their file lacks" : ""));
+  }
+
+  /** The shards of an older cluster cannot tell a placeholder from a column that a file lacks. */
+  private static boolean countsMissingColumns(LoadPlan plan) {
+    return plan.getHasPartialFiles() && plan.getMissingColumnsCount() == 0;
   }
 
   /**
@@ -102,7 +107,7 @@ final class Placeholders {
     return settings.getDeleteConditionsCount() > 0
         && !settings.getUnchangedValuesList().contains("")
         && findOperationColumns(plan).isEmpty()
-        && !plan.getHasPartialFiles()
+        && !countsMissingColumns(plan)
         && shards.stream()
             .anyMatch(shard ->
                 shard.getCounts().getRows()

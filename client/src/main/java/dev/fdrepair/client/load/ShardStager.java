@@ -432,6 +432,16 @@ final class ShardStager {
             .min(Comparator.comparingLong(DuplicateKey::getSecondSourceTag));
     if (earliest.isPresent()) {
       DuplicateKey duplicate = earliest.get();
+      if (duplicate.getIsUnordered()) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            ("%s and %s have the key '%s' and differ, but the files' names do not tell which is the later one; name the files"
+                    + " with padded numbers or year-first dates, or pass --if-newer with a column that orders these rows")
+                .formatted(
+                    input.describeRow(duplicate.getFirstSourceTag()),
+                    input.describeRow(duplicate.getSecondSourceTag()),
+                    String.join(",", duplicate.getKeyList())));
+      }
       throw new FdRepairException(
           ErrorCode.DUPLICATE_KEY,
           "%s: duplicate key '%s', first seen at %s"

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.fdrepair.client.load.FileOrder;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.proto.ListedFile;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.load.proto.DuplicateKey;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.HashedRow;
 import dev.fdrepair.client.load.proto.LoadCounts;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest;
@@ -11,12 +12,14 @@ import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadFiles;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.load.DuplicateKeyException;
 import dev.fdrepair.storage.load.LoadEffect;
 import dev.fdrepair.storage.load.NearDuplicateScan;
 import dev.fdrepair.storage.load.StagingBase;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -40,7 +43,28 @@ final class LoadMessages {
           int range = index >= 0 ? index : -index - 2;
           return range < 0 ? 0 : plan.getFiles(range);
         },
-        maxRowBytes);
+        maxRowBytes,
+        decodeFiles(plan));
+  }
+
+  private static LoadFiles decodeFiles(LoadPlan plan) {
+    Map<Integer, BitSet> missingColumnsByFile = new TreeMap<>();
+    for (LoadPlan.MissingColumns group : plan.getMissingColumnsList()) {
+      var columns = new BitSet();
+      group.getColumnsList().forEach(columns::set);
+      group.getFilesList().forEach(file -> missingColumnsByFile.put(file, columns));
+    }
+    return new LoadFiles(
+        plan.getPossibleOrdersList().stream().map(LoadPlan.FileRanks::getRanksList).toList(),
+        missingColumnsByFile,
+        plan.getMaxKeyChangeCellCount());
+  }
+
+  private static HashedRow encodeHashedRow(LoadEffect.HashedRow row) {
+    return HashedRow.newBuilder()
+        .setSourceTag(row.sourceTag())
+        .addAllCellHashes(row.cellHashes())
+        .build();
   }
 
   static DuplicateKey encodeDuplicate(DuplicateKeyException duplicate) {
@@ -48,6 +72,7 @@ final class LoadMessages {
         .addAllKey(encodeKey(duplicate.getKey()))
         .setFirstSourceTag(duplicate.getFirstSourceTag())
         .setSecondSourceTag(duplicate.getSecondSourceTag())
+        .setIsUnordered(duplicate.isUnordered())
         .build();
   }
 
@@ -75,6 +100,9 @@ final class LoadMessages {
             .setRowCount(rowCount)
             .setCounts(encodeCounts(effect, rowCount))
             .setIncompleteInsertCount(effect.incompleteInsertCount())
+            .addAllDeletedRows(Lists.transform(effect.deletedRows(), LoadMessages::encodeHashedRow))
+            .addAllIncompleteInserts(
+                Lists.transform(effect.incompleteInserts(), LoadMessages::encodeHashedRow))
             .addAllKeyFormats(effect.keyFormats());
     for (LoadEffect.CellCount count : effect.cellCounts()) {
       response

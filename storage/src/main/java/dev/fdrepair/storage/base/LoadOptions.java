@@ -20,7 +20,8 @@ public record LoadOptions(
     OptionalInt ifNewerColumn,
     boolean isUpdateOnly,
     LongToIntFunction fileFinder,
-    long maxRowBytes) {
+    long maxRowBytes,
+    LoadFiles files) {
   public LoadOptions {
     columns = List.copyOf(columns);
   }
@@ -28,6 +29,13 @@ public record LoadOptions(
   /** Creates the options of an upsert of one file. */
   public LoadOptions(
       List<Integer> columns, DuplicatePolicy duplicatePolicy, OptionalInt ifNewerColumn) {
-    this(columns, duplicatePolicy, ifNewerColumn, false, _ -> 0, Integer.MAX_VALUE);
+    this(
+        columns,
+        duplicatePolicy,
+        ifNewerColumn,
+        false,
+        _ -> 0,
+        Integer.MAX_VALUE,
+        LoadFiles.UNAMBIGUOUS);
   }
 }

@@ -10,16 +10,27 @@ public final class DuplicateKeyException extends FdRepairException {
   private final List<Value> key;
   private final long firstSourceTag;
   private final long secondSourceTag;
+  private final boolean isUnordered;
 
   DuplicateKeyException(List<Value> key, long sourceTag, long otherSourceTag) {
+    this(key, sourceTag, otherSourceTag, /* isUnordered= */ false);
+  }
+
+  DuplicateKeyException(List<Value> key, long sourceTag, long otherSourceTag, boolean isUnordered) {
     super(ErrorCode.DUPLICATE_KEY, "two rows of the load have the same primary key");
     this.key = key;
+    this.isUnordered = isUnordered;
     this.firstSourceTag = Math.min(sourceTag, otherSourceTag);
     this.secondSourceTag = Math.max(sourceTag, otherSourceTag);
   }
 
   public List<Value> getKey() {
     return key;
+  }
+
+  /** Whether the key may repeat, but the order of the two rows is ambiguous. */
+  public boolean isUnordered() {
+    return isUnordered;
   }
 
   /** Returns the lower of the two rows' source tags. */

@@ -33,13 +33,13 @@ import org.jspecify.annotations.Nullable;
 final class EffectCounter {
   private final Load load;
   private final @Nullable LoadOptions checkedOptions;
+  private final @Nullable KeyChangeSampler keyChanges;
   private final boolean comparesCells;
   private final Table<Integer, Integer, CellCounter> cellCounters = TreeBasedTable.create();
   private long insertedCount;
   private long updatedCount;
   private long deletedCount;
   private long overwrittenEditCount;
-  private long incompleteInsertCount;
 
   private static final class CellCounter {
     long writtenCount;
@@ -50,7 +50,12 @@ final class EffectCounter {
    * With {@code checkedOptions}, an if-newer cell that cannot be ordered is an error, not a skip,
    * and so is a row that several events grow beyond the limit.
    */
-  EffectCounter(Load load, @Nullable LoadOptions checkedOptions, boolean comparesCells) {
+  EffectCounter(
+      Load load,
+      @Nullable LoadOptions checkedOptions,
+      @Nullable KeyChangeSampler keyChanges,
+      boolean comparesCells) {
+    this.keyChanges = keyChanges;
     this.load = load;
     this.checkedOptions = checkedOptions;
     this.comparesCells = comparesCells;
@@ -83,6 +88,7 @@ final class EffectCounter {
         insertedRows = join.getUnmatchedRows();
       }
       if (!load.isUpdateOnly()) {
+        sampleUnmatchedDeletions(loaded, actions, insertedRows);
         insertedRows.andNot(actions.getDeletingRows());
         removeDeletedKeys(loaded, insertedRows, snapshot.getTombstones(), commitTime);
         insertedCount += insertedRows.cardinality();
@@ -90,7 +96,9 @@ final class EffectCounter {
         if (actions.hasCombinedRows()) {
           countInsertedChains(loaded, actions, insertedRows, snapshot.getTombstones(), commitTime);
         }
-        countIncompleteInserts(actions, insertedRows);
+        if (keyChanges != null) {
+          keyChanges.addInsertedRows(loaded, actions, insertedRows);
+        }
         if (comparesCells) {
           countInsertedCells(actions, insertedRows);
         }
@@ -102,7 +110,9 @@ final class EffectCounter {
         deletedCount,
         keyCount - insertedCount - updatedCount - deletedCount,
         overwrittenEditCount,
-        incompleteInsertCount,
+        keyChanges == null ? 0 : keyChanges.getIncompleteInsertCount(),
+        keyChanges == null ? List.of() : keyChanges.getDeletedRows(),
+        keyChanges == null ? List.of() : keyChanges.getInsertedRows(),
         cellCounters.cellSet().stream()
             .map(cell ->
                 new LoadEffect.CellCount(
@@ -135,6 +145,9 @@ final class EffectCounter {
       }
       if (isDeleting) {
         deletedCount++;
+        if (keyChanges != null) {
+          keyChanges.addDeletedRow(source, target::getValue);
+        }
         continue;
       }
       updatedCount++;
@@ -165,14 +178,17 @@ final class EffectCounter {
     }
     EventReplay replay =
         load.replayEvents(actions, source, /* time= */ 0, target::getValue, /* tombstone= */ null);
+    if (keyChanges != null) {
+      keyChanges.addDeletedRows(source, replay, target);
+    }
     if (!replay.hasRow()) {
       deletedCount++;
     } else if (!replay.getAppliedEvents().isEmpty()) {
       updatedCount++;
       countOverwrittenEdits(replay::getValue, replay.getWrittenColumns(), target);
       countChainCells(replay, source, target);
-      if (replay.hasDeletion() && replay.countSuppliedColumns() < load.columns().cardinality()) {
-        incompleteInsertCount++;
+      if (keyChanges != null && replay.hasDeletion()) {
+        keyChanges.addInsertedRow(source, replay);
       }
     }
   }
@@ -190,19 +206,26 @@ final class EffectCounter {
         Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
         EventReplay replay = load.replayEvents(actions, source, commitTime, null, tombstone);
         countChainCells(replay, source, null);
-        if (replay.countSuppliedColumns() < load.columns().cardinality()) {
-          incompleteInsertCount++;
+        if (keyChanges != null) {
+          keyChanges.addInsertedRow(source, replay);
         }
         rows.clear(row);
       }
     }
   }
 
-  private void countIncompleteInserts(RowActions actions, BitSet insertedRows) {
-    var incompleteRows = new BitSet();
-    load.columns().stream().forEach(column -> incompleteRows.or(actions.getKeptRows(column)));
-    incompleteRows.and(insertedRows);
-    incompleteInsertCount += incompleteRows.cardinality();
+  /** A load can insert a row and then change its key. */
+  private void sampleUnmatchedDeletions(TableSegment loaded, RowActions actions, BitSet rows) {
+    if (keyChanges == null || !keyChanges.acceptsDeletedRows()) {
+      return;
+    }
+    for (int row : rows.stream().filter(actions::hasEventChain).toArray()) {
+      var source = new RowLocation(loaded, row);
+      keyChanges.addDeletedRows(
+          source,
+          load.replayEvents(actions, source, /* time= */ 0, null, null),
+          /* stored= */ null);
+    }
   }
 
   private void countChainCells(

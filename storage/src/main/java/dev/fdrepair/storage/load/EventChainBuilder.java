@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Abbreviations;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -142,6 +145,10 @@ final class EventChainBuilder {
   private void sortRows() {
     Comparator<InputRow> sequenceOrder = this::compareSequences;
     rows.sort(sequenceOrder.thenComparingLong(InputRow::getSourceTag));
+    if (!options.files().possibleOrders().isEmpty()
+        && options.duplicatePolicy() != DuplicatePolicy.DISJOINT) {
+      groupTiedRows().forEach(this::checkRowsAreOrdered);
+    }
     if (!keepsFirst()) {
       return;
     }
@@ -157,6 +164,36 @@ final class EventChainBuilder {
       }
     }
     rows = candidates;
+  }
+
+  /** Only the order of their files decides among {@code tiedRows}. */
+  private void checkRowsAreOrdered(List<InputRow> tiedRows) {
+    Map<Integer, Long> sourceTagsByFile = new HashMap<>();
+    tiedRows.forEach(row -> sourceTagsByFile.put(row.getFile(), row.getSourceTag()));
+    Optional<List<Integer>> files = options.files().findUnorderedFiles(sourceTagsByFile.keySet());
+    if (files.isPresent() && haveConflict(tiedRows)) {
+      throw new DuplicateKeyException(
+          key,
+          requireNonNull(sourceTagsByFile.get(files.get().getFirst())),
+          requireNonNull(sourceTagsByFile.get(files.get().getLast())),
+          /* isUnordered= */ true);
+    }
+  }
+
+  private boolean haveConflict(List<InputRow> tiedRows) {
+    Map<Integer, InputRow> firstRowsByColumn = new HashMap<>();
+    for (InputRow row : tiedRows) {
+      if (row.isDeleting() != tiedRows.getFirst().isDeleting()) {
+        return true;
+      }
+      for (int column : row.copyWrittenColumns(loadColumns).stream().toArray()) {
+        InputRow firstRow = firstRowsByColumn.computeIfAbsent(column, _ -> row);
+        if (!Objects.equals(firstRow.getValue(column), row.getValue(column))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private List<List<InputRow>> groupTiedRows() {
@@ -326,7 +363,10 @@ final class EventChainBuilder {
       for (int column : step.columns().stream().toArray()) {
         Value value = step.row().getValue(column);
         boolean isNeeded =
-            !step.isDeletedLater() || keyColumns.get(column) || Tombstone.isRetained(value);
+            !step.isDeletedLater()
+                || options.files().maxKeyChangeCellCount() > 0
+                || keyColumns.get(column)
+                || Tombstone.isRetained(value);
         cells.add(new Cell(column, isNeeded ? value : null));
         byteCount += cells.getLast().getByteCount();
         if (byteCount > 2 * options.maxRowBytes()) {

@@ -10,6 +10,8 @@ import java.util.List;
  * @param skippedCount the rows that are not newer, and the deletions and updates without a row
  * @param overwrittenEditCount the changed cells whose value was a client's edit
  * @param incompleteInsertCount the inserted rows for which the load has no value of some column
+ *     that their file has
+ * @param deletedRows see {@link KeyChangeSampler}, also for {@code incompleteInserts}
  * @param cellCounts empty unless the cells have been compared
  * @param sample a uniform sample of the inserted rows
  * @param keyFormats see {@link NearDuplicateScan#listKeyFormats}
@@ -21,6 +23,8 @@ public record LoadEffect(
     long skippedCount,
     long overwrittenEditCount,
     long incompleteInsertCount,
+    List<HashedRow> deletedRows,
+    List<HashedRow> incompleteInserts,
     List<CellCount> cellCounts,
     List<InsertedRow> sample,
     List<String> keyFormats) {
@@ -34,6 +38,8 @@ public record LoadEffect(
    */
   public record InsertedRow(long sourceTag, List<Value> key, List<Long> cellHashes) {}
 
+  public record HashedRow(long sourceTag, List<Integer> cellHashes) {}
+
   LoadEffect withSample(List<InsertedRow> rows, List<String> formats) {
     return new LoadEffect(
         insertedCount,
@@ -42,6 +48,8 @@ public record LoadEffect(
         skippedCount,
         overwrittenEditCount,
         incompleteInsertCount,
+        deletedRows,
+        incompleteInserts,
         cellCounts,
         rows,
         formats);

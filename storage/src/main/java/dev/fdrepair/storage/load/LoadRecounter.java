@@ -30,7 +30,11 @@ public final class LoadRecounter implements AutoCloseable {
   /** Returns the effect of the commit that ended {@code version}. */
   public LoadEffect countAtCommit(long version) {
     return store.readRows(() ->
-        new EffectCounter(load, /* checkedOptions= */ null, /* comparesCells= */ false)
+        new EffectCounter(
+                load,
+                /* checkedOptions= */ null,
+                /* keyChanges= */ null,
+                /* comparesCells= */ false)
             .countEffect(
                 store.openVersion(version).selectKeys(load),
                 store.getEndTime(version),

@@ -295,7 +295,11 @@ public final class LoadWriter implements AutoCloseable {
                   FormatVersion.STORAGE_FILE.getCurrent());
           var sampler =
               new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
-          return new EffectCounter(load, options, comparesCells)
+          return new EffectCounter(
+                  load,
+                  options,
+                  new KeyChangeSampler(segments, files.getSchema(), options),
+                  comparesCells)
               .countEffect(
                   base.openSnapshot().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
               .withSample(

@@ -92,7 +92,7 @@ public final class NearDuplicateScan {
    * Prepares the search for the sampled rows with {@code keys}, of which there is at least one.
    *
    * @param hashesByColumn for each column to compare, the {@link #hashCell} of each sampled row
-   * @param hashesByRepeatingColumn the same for columns whose values identify no row
+   * @param hashesByRepeatingColumn the same for the columns that keys with an affix compare
    */
   public NearDuplicateScan(
       List<List<String>> keys,

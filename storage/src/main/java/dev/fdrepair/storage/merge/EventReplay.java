@@ -98,9 +98,9 @@ public final class EventReplay {
     return writtenColumns;
   }
 
-  /** Counts the columns for which an event since the last deletion has had a cell. */
-  public int countSuppliedColumns() {
-    return suppliedColumns.cardinality();
+  /** Whether an event since the last deletion has had a cell for {@code column}. */
+  public boolean isSupplied(int column) {
+    return suppliedColumns.get(column);
   }
 
   /** Returns the file of a written column. */

@@ -11,6 +11,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadFiles;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -313,7 +314,8 @@ class LoadEventsTest {
             ifNewerColumn,
             isUpdateOnly,
             tag -> (int) (tag >>> LINE_BITS),
-            MAX_ROW_BYTES);
+            MAX_ROW_BYTES,
+            LoadFiles.UNAMBIGUOUS);
     try (var writer = new LoadWriter(fixture.files, options, _ -> {})) {
       long lineNumber = 0;
       for (String line : lines.toList()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadFiles;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.change.RowChange;
@@ -198,7 +199,8 @@ class LayerSweepTest {
             random.nextBoolean() ? OptionalInt.of(SEQUENCE_COLUMN) : OptionalInt.empty(),
             /* isUpdateOnly= */ random.nextInt(5) == 0,
             _ -> 0,
-            Integer.MAX_VALUE);
+            Integer.MAX_VALUE,
+            LoadFiles.UNAMBIGUOUS);
     try (var writer = new LoadWriter(fixture.files, options, _ -> {})) {
       for (int id = 0; id < KEY_COUNT; id++) {
         if (random.nextInt(4) != 0) {

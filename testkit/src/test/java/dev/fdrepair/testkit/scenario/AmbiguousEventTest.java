@@ -3,13 +3,16 @@ package dev.fdrepair.testkit.scenario;
 import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,15 +133,58 @@ class AmbiguousEventTest {
         .hasMessageContainingAll("2 of the inserted rows", "key has changed");
   }
 
-  /** An empty cell of an insert may as well be no value. */
-  @Test
-  void changedKeyFailsWithAnEmptyPlaceholder() {
+  /** An empty cell of an insert may as well be no value. Each event is "id note city op". */
+  @ParameterizedTest
+  @CsvSource({
+    "A - - d/B - Bern c, true",
+    "A new Basel u/A - - d/B - Basel c, true",
+    "C new Basel c/C - - d/B - Basel c, true",
+    "A - - d/B - Bern c/B - - u, true",
+    "A - - d/B - Basel c, false",
+    "A - - d/B stored Bern c, false",
+    "C - Basel c/C - - d/B - Basel c, false",
+    "B - Bern c, false"
+  })
+  void changedKeyFailsWithAnEmptyPlaceholder(String events, boolean isRefused) {
+    fixture
+        .client
+        .getLoader()
+        .loadRows(
+            REQUEST.withAddedColumns(),
+            new ListRowSource(List.of("id", "city"), List.of(List.of("A", "Bern"))),
+            _ -> {});
     LoadRequest request = REQUEST.withDeleteCondition("op", "d").withUnchangedValue("");
-    List<List<String>> events = List.of(List.of("A", "", "d"), List.of("B", "", "c"));
+    var source =
+        new ListRowSource(
+            List.of("id", "note", "city", "op"),
+            Splitter.on('/')
+                .splitToStream(events.replace("-", ""))
+                .map(Splitter.on(' ')::splitToList)
+                .toList());
+    ThrowingCallable load = () -> fixture.client.getLoader().loadRows(request, source, _ -> {});
+
+    if (isRefused) {
+      assertThatThrownBy(load).hasMessageContainingAll("key can have changed", "write NULL");
+    } else {
+      assertThatCode(load).doesNotThrowAnyException();
+    }
+  }
+
+  /** These events are also a deletion and the insert of another row without a note. */
+  @Test
+  void changedKeyFailsWithAnEmptyPlaceholderAlsoIfAnotherCellHasChanged() {
+    LoadRequest request =
+        REQUEST.withAddedColumns().withDeleteCondition("op", "d").withUnchangedValue("");
+    var events =
+        new ListRowSource(
+            List.of("id", "note", "city", "op"),
+            List.of(List.of("A", "", "", "d"), List.of("B", "", "Basel", "c")));
 
     expectFailure(
         "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> loadEvents(request, events)));
+        () ->
+            assertThatThrownBy(
+                () -> fixture.client.getLoader().loadRows(request, events, _ -> {})));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -255,6 +256,39 @@ class NearDuplicateTest {
 
     assertThatThrownBy(() -> fixture.loadRows(columns, generator.apply("POL-", 7)))
         .hasMessageContaining("299 of 299");
+  }
+
+  @Test
+  void refusesKeysWithAnAffixIfOnlyTheLastOfManyColumnsIsEqual() {
+    Function<String, List<List<String>>> generator =
+        prefix ->
+            IntStream.range(1, 300)
+                .mapToObj(number ->
+                    List.of(
+                        prefix + number,
+                        prefix + "amount " + number,
+                        prefix + "time " + number,
+                        prefix + "status " + number % 5,
+                        prefix + "agent " + number % 7,
+                        "name " + number))
+                .toList();
+    List<String> columns = List.of("id", "amount", "time", "status", "agent", "name");
+    fixture.loadRows(columns, generator.apply(""));
+
+    assertThatThrownBy(() -> fixture.loadRows(columns, generator.apply("POL-")))
+        .hasMessageContaining("299 of 299");
+  }
+
+  /** {@link #consecutiveNumbersWithAnAffixAndOtherCellsAreNewRows} has such bytes too. */
+  @Test
+  void refusesConsecutiveKeysWithAnAffixIfEveryColumnHasChanged() {
+    LoadRequest request = createTable(createNumberedRows("", number -> number));
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(
+                () -> loadRows(request, createNumberedRows("POL-", number -> number))));
   }
 
   @Test

@@ -1,0 +1,128 @@
+package dev.fdrepair.client.load;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.client.load.proto.LoadPlan.FileRanks;
+import dev.fdrepair.client.load.proto.SourceFile;
+import java.time.Month;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Lists the orders that the names of a load's files can mean. The shards refuse a key whose result
+ * depends on the choice among them.
+ */
+final class PossibleOrders {
+  private static final Pattern YEAR_LAST_DATE =
+      Pattern.compile("(?<!\\d[-._]?)(\\d\\d?)([-._])(\\d\\d?)\\2((?:19|20)\\d\\d)(?!\\d)");
+  private static final int MONTH_ABBREVIATION_LENGTH = 3;
+
+  /** An English month, after an optional day and before an optional day and year. */
+  private static final Pattern DATE_WITH_MONTH_NAME =
+      Pattern.compile(
+          "(?i)(?:(?<!\\d)(\\d\\d?)[-._ ]?)?(?<![a-z])("
+              + Arrays.stream(Month.values())
+                  .map(month -> month.name() + "|" + abbreviateMonth(month.name()))
+                  .collect(Collectors.joining("|"))
+              + ")(?![a-z])(?:[-._ ]?(\\d\\d?)(?!\\d))?(?:[-._ ]?((?:19|20)\\d\\d)(?!\\d))?");
+
+  /** Sorts the indexes of some names. */
+  private interface Sorter extends Function<List<String>, List<Integer>> {}
+
+  private PossibleOrders() {}
+
+  /** Returns nothing if the names of {@code files}, which are in order, have only one order. */
+  static List<FileRanks> listOrders(List<SourceFile> files) {
+    Map<String, List<Integer>> filesByArgument = new LinkedHashMap<>();
+    for (int file = 0; file < files.size(); file++) {
+      String name = files.get(file).getName();
+      String argument = name.substring(0, name.length() - files.get(file).getRelativeNameLength());
+      filesByArgument.computeIfAbsent(argument, _ -> new ArrayList<>()).add(file);
+    }
+    List<String> arguments = List.copyOf(filesByArgument.keySet());
+    // A shell expands a pattern in the order of text. Any other order is the user's choice.
+    boolean canBeExpanded = Comparators.isInOrder(arguments, Comparator.naturalOrder());
+    List<FileRanks> orders = new ArrayList<>();
+    for (Sorter sorter : listSorters()) {
+      List<Integer> argumentOrder =
+          canBeExpanded && !orders.isEmpty() ? sorter.apply(arguments) : listIndexes(arguments);
+      int[] ranks = new int[files.size()];
+      int rank = 0;
+      for (int argument : argumentOrder) {
+        List<Integer> group = filesByArgument.getOrDefault(arguments.get(argument), List.of());
+        List<String> names = group.stream().map(file -> files.get(file).getName()).toList();
+        for (int index : sorter.apply(names)) {
+          ranks[group.get(index)] = rank++;
+        }
+      }
+      orders.add(FileRanks.newBuilder().addAllRanks(Ints.asList(ranks)).build());
+    }
+    List<FileRanks> distinctOrders = orders.stream().distinct().toList();
+    return distinctOrders.size() > 1 ? distinctOrders : List.of();
+  }
+
+  /** The first one is that of the load. */
+  private static List<Sorter> listSorters() {
+    return List.of(
+        names -> FileOrder.sortFiles(listIndexes(names), names::get),
+        names -> FileOrder.sortFilesAlternatively(listIndexes(names), names::get),
+        names -> sortByDate(names, /* dayGroup= */ 1, /* monthGroup= */ 3),
+        names -> sortByDate(names, /* dayGroup= */ 3, /* monthGroup= */ 1),
+        PossibleOrders::sortByMonth);
+  }
+
+  /** If the field order is impossible for some name, the other one applies. */
+  private static List<Integer> sortByDate(List<String> names, int dayGroup, int monthGroup) {
+    boolean isPossible =
+        names.stream()
+            .flatMap(name -> YEAR_LAST_DATE.matcher(name).results())
+            .allMatch(date -> Integer.parseInt(date.group(monthGroup)) <= Month.values().length);
+    String replacement =
+        isPossible ? "$4-$" + monthGroup + "-$" + dayGroup : "$4-$" + dayGroup + "-$" + monthGroup;
+    return sortRewritten(names, name -> YEAR_LAST_DATE.matcher(name).replaceAll(replacement));
+  }
+
+  /** In only some names, a word such as "mar" or "dec" is chance. */
+  private static List<Integer> sortByMonth(List<String> names) {
+    return sortRewritten(
+        names,
+        names.stream().allMatch(DATE_WITH_MONTH_NAME.asPredicate())
+            ? name -> DATE_WITH_MONTH_NAME.matcher(name).replaceAll(PossibleOrders::formatYearFirst)
+            : UnaryOperator.identity());
+  }
+
+  private static String formatYearFirst(MatchResult date) {
+    String abbreviation = abbreviateMonth(date.group(2).toUpperCase(Locale.ROOT));
+    int month =
+        Arrays.stream(Month.values())
+            .filter(candidate -> candidate.name().startsWith(abbreviation))
+            .findFirst()
+            .orElseThrow()
+            .getValue();
+    // A group that has not matched is empty in a replacement.
+    return "$4-" + month + "-$1-$3";
+  }
+
+  private static String abbreviateMonth(String name) {
+    return name.substring(0, MONTH_ABBREVIATION_LENGTH);
+  }
+
+  private static List<Integer> sortRewritten(List<String> names, UnaryOperator<String> rewriter) {
+    return FileOrder.sortFiles(listIndexes(names), index -> rewriter.apply(names.get(index)));
+  }
+
+  private static List<Integer> listIndexes(List<String> names) {
+    return IntStream.range(0, names.size()).boxed().toList();
+  }
+}
