@@ -207,6 +207,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether the only segment of a load holds the load's list, which then has no file. */
+  public boolean embedsLoadLists() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a node keeps a load's uploaded shards in later attempts, and reads several parts. */
   public boolean resumesUploads() {
     return isAtLeast(V9);
