@@ -12,7 +12,11 @@
   With `--keep 1` it would do so without that rule too, so a promotion now aborts a running backup, as it does [a restore](recovery-repeats-finished-restore.md). That part stays.
 - A tester put all volumes back to a snapshot. The positions went back with them, so the next backup expired every later one.
 
-**Open.** A job id in the manifest would end the second case, but not that of a snapshot during the job: no leader can tell whether its predecessor's manifest has been confirmed. A second copy of one backup
-is the smaller harm.
+**Fix.** No leader can tell whether its predecessor's manifest has been confirmed, so none may replace it by other data. But it can finish that backup. A manifest now names its job, by id and start time. If the cluster's latest
+backup is of the running job, the new leader takes no cut, and writes the same content under a later id. The expiry counts manifests with the same job and content once, and keeps the last. That also holds for a later job, if this one had no `--keep`.
 
-**Test.** `BackupExpiryTest.jobThatANewLeaderRepeatsCountsAsOneBackup`, which is expected to fail, and `PromotedJobTest`.
+Returning the predecessor's id was the first idea. A second deposed leader's manifest could then arrive late, sort after it, and expire it.
+
+**Cost.** If all directories are put back to the middle of a job whose backup is still the latest, that backup gets another id. Until `finalize`, manifests name no job, and the bug remains.
+
+**Test.** `BackupExpiryTest.jobThatANewLeaderRepeatsCountsAsOneBackup`, and `PromotedJobTest`.

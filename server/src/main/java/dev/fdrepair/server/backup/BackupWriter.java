@@ -9,6 +9,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.backup.proto.BackupManifest;
+import dev.fdrepair.server.backup.proto.BackupManifestOrBuilder;
 import dev.fdrepair.server.backup.proto.GroupBackup;
 import dev.fdrepair.server.backup.proto.TableObjects;
 import dev.fdrepair.server.backup.proto.TransferRequest;
@@ -18,8 +19,11 @@ import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.operation.Participants;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes one backup. It first takes the cuts under the tables' locks, and then has the shards
@@ -71,16 +75,27 @@ final class BackupWriter {
         base = repository.readManifest(earlier.getLast().getSummary().getId());
       }
     }
-    BackupSummary.Builder summary =
-        manifest.getSummaryBuilder().setTimeMillis(timeMillis).setClusterId(context.getClusterId());
-    uploadTables();
+    if (isOfThisJob(base)) {
+      // An earlier leader has completed the backup. It gets a later id, which supersedes any
+      // manifest that a deposed leader may still write.
+      manifest.mergeFrom(base).clearKeptBackups();
+    } else {
+      manifest.getSummaryBuilder().setTimeMillis(timeMillis).setClusterId(context.getClusterId());
+      uploadTables();
+      manifest
+          .getSummaryBuilder()
+          .setShardCount(context.controller().getShardMap().getShardCount())
+          .setNewBytes(run.getStatus().getTransferredBytes());
+    }
     run.setPhase("writing the manifest");
-    summary
-        .setId(createId())
-        .setShardCount(context.controller().getShardMap().getShardCount())
-        .setNewBytes(run.getStatus().getTransferredBytes());
+    BackupSummary.Builder summary = manifest.getSummaryBuilder().setId(createId());
+    if (hasUniqueKeys) {
+      manifest
+          .setJobId(run.getJob().getId())
+          .setJobStartTimeMillis(run.getJob().getStartTimeMillis());
+    }
     if (keepCount > 0) {
-      planExpiry(List.of(listing, repository.readListing()));
+      planExpiry(listing, repository.readListing());
     }
     Catalog catalog = run.confirmRunning();
     repository.writeManifest(
@@ -90,6 +105,11 @@ final class BackupWriter {
             .setHistory(Timelines.extractHistory(catalog.state().getShardMap()))
             .build());
     return summary.build();
+  }
+
+  private boolean isOfThisJob(BackupManifest stored) {
+    return stored.getJobId() == run.getJob().getId()
+        && stored.getJobStartTimeMillis() == run.getJob().getStartTimeMillis();
   }
 
   /** The way back from an upgrade starts 0.3.0 on earlier directories, with their schedule. */
@@ -114,22 +134,40 @@ final class BackupWriter {
   }
 
   /**
-   * A backup counts if any of {@code listings} has it. A damaged manifest may be one that should be
-   * kept, so no backup expires then.
+   * A backup counts if either listing has it. A damaged manifest may be one that should be kept, so
+   * no backup expires then. Of the manifests of one backup, only the last stays. One that a deposed
+   * leader of this job has written between the listings cannot have been confirmed.
    */
-  private void planExpiry(List<BackupListing> listings) {
-    if (listings.getLast().failuresById().isEmpty()) {
-      manifest
-          .getKeptBackupsBuilder()
-          .addAllIds(
-              listings.stream()
-                  .flatMap(listing -> listing.listCurrent(getClusterId()).stream())
-                  .map(kept -> kept.getSummary().getId())
-                  .distinct()
-                  .sorted(Comparator.reverseOrder())
-                  .limit(keepCount - 1)
-                  .toList());
+  private void planExpiry(BackupListing firstListing, BackupListing lastListing) {
+    if (!lastListing.failuresById().isEmpty()) {
+      return;
     }
+    Set<List<Object>> backups = new HashSet<>(Set.of(identifyBackup(manifest)));
+    manifest
+        .getKeptBackupsBuilder()
+        .addAllIds(
+            Stream.concat(
+                    firstListing.listCurrent(getClusterId()).stream(),
+                    lastListing.listCurrent(getClusterId()).stream()
+                        .filter(kept -> !isOfThisJob(kept)))
+                .sorted(
+                    Comparator.comparing(
+                        kept -> kept.getSummary().getId(), Comparator.reverseOrder()))
+                .filter(kept -> backups.add(identifyBackup(kept)))
+                .map(kept -> kept.getSummary().getId())
+                .limit(keepCount - 1)
+                .toList());
+  }
+
+  /** The result is equal only for a manifest and its repetitions by later leaders. */
+  private static List<Object> identifyBackup(BackupManifestOrBuilder stored) {
+    BackupSummary summary = stored.getSummary();
+    return stored.getJobId() == 0
+        ? List.of(summary.getId())
+        : List.of(
+            stored.getJobId(),
+            stored.getJobStartTimeMillis(),
+            summary.toBuilder().clearId().build());
   }
 
   /**

@@ -13,7 +13,6 @@ import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.raft.RaftOptions;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a former leader, another cluster or a failing store does damages a kept backup. */
 class BackupExpiryTest {
@@ -133,15 +134,16 @@ class BackupExpiryTest {
     }
   }
 
-  @Test
-  void jobThatANewLeaderRepeatsCountsAsOneBackup() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void jobThatANewLeaderRepeatsCountsAsOneBackup(int keepCount) {
     try (var fixture = new ClusterFixture(1, 3)) {
       fixture.loadDirtyTable(1);
       BackupSummary previous = backups.createBackup(fixture, 2);
       int leader = fixture.cluster.getStatus().getControllerLeader();
       SimulatedProcess process = fixture.cluster.startClientProcess();
       BackupClient client = fixture.cluster.connectClient(process).getBackupClient();
-      BackupOptions options = BackupOptions.newBuilder().setKeepCount(2).build();
+      BackupOptions options = BackupOptions.newBuilder().setKeepCount(keepCount).build();
       var job =
           process
               .getScheduler()
@@ -153,10 +155,13 @@ class BackupExpiryTest {
       fixture.cluster.getProcess(leader).kill();
       fixture.simulation.runUntil(job::isDone, Duration.ofMinutes(2));
 
-      List<BackupSummary> listed = backups.verifyBackups();
-      assertThat(listed).contains(job.join().getSummary());
-      ExpectedFailure.expectFailure(
-          "backups", () -> assertThat(listed).as("backups").contains(previous));
+      if (keepCount > 0) {
+        assertThat(backups.verifyBackups()).containsExactly(previous, job.join().getSummary());
+      } else {
+        BackupSummary next = backups.createBackup(fixture, 3);
+        assertThat(backups.verifyBackups())
+            .containsExactly(previous, job.join().getSummary(), next);
+      }
     }
   }
 
