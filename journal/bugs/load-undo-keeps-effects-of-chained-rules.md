@@ -16,12 +16,9 @@
 The tester of this fix found three more: a load that had changed only the column of a `where` clause, a value that had won by the load's time under `prefer latest` although it had a majority anyway, and a voter whose
 value of over 512 bytes its history had forgotten. The request now names those columns, a time needs no lead, and the log supplies the long value (`LoadUndoTest.revertsWhatAConditionOrATimeHasCaused` and
 `revertsALongValueWhoseVotersALaterPassHasRewritten`). A history also forgets a fourth change, so such a voter counts with its current cells and those of its earliest snapshot too
-(`revertsASpreadValueAfterManyChangesOfItsVoters`); clients' edits beyond the snapshots stay unknown. The weights of `trust` are still not in a vote's counts.
+(`revertsASpreadValueAfterManyChangesOfItsVoters`); clients' edits beyond the snapshots [are unknown](load-undo-miscounts-missing-voters.md). The weights of `trust` are still not in a vote's counts.
 
 **Fix.** See [the design](../design/load-undo.md#chained-rules). The counts that shards exchange have only gained hashes, so nodes of 0.3.0 still understand them.
-
-**Still open.** A purge removes a row from the load's record, so its vote looks independent (`LoadUndoTest.revertsWhatPurgedRowsHaveSpread`). A keyless copy of the row's group and value in the record would count it,
-but would keep a guessable hash of the person's cells. Assuming one unknown vote per purge would revert unrelated repairs in every small group.
 
 **Cost.** A shard counts two hashes per loaded row and rule instead of one, and reads each rewritten row's log entries once more. An undo can revert more right repairs, which the next pass repeats. The time was not measured.
 

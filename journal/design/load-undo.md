@@ -88,6 +88,25 @@ whereas a cleared key or an unopposed wrong value stays for good.
 
 `ChainedRulesUndoTest` needs no model of the votes: a repaired table has no conflict, so undoing the loads since then must restore it exactly. Its first eight seeds all failed after three of the tester's cases had been fixed one by one.
 
+## Unknown votes
+
+A purged row's cells are gone for good, and so are those that a history has forgotten. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Keep hashes of a purged row's cells | Eight bits per cell would suffice to match votes, but reveal every cell with few values, such as a diagnosis |
+| Let the purge lower the votes in other rows' log lines | A purge must change no other row's data |
+| Revert whatever the unknown rows can have decided | One purge would revert every repair of the table that won by one vote |
+| Count every group and value of the table | As much work as a pass, for each undo after a purge |
+| **Count the other rows of the doubtful groups** | Chosen |
+
+The shards count the unknown rows by what is still known: the group, the value, or nothing. A rewrite is *doubtful* if they can fill its lead. Each shard then fetches all shards' doubtful hashes, up to 524,288 in all, and counts its rows that have one
+without owing it to the load or a pass. If those leave too few votes unexplained, the rewrite was right. Otherwise its voters have disappeared. That alone does not show whose they were, because other rows are deleted too. So the undo reverts it only if
+a row of the load had its group or its value, and else skips and counts it, as it does the doubtful rewrites beyond the limit.
+
+A deleted row has voted only in the passes whose markers precede its deletion. A shard knows those of its last repairs and of its own logs, but not every pass, so it cannot count per pass. It enters the row into a Fenwick tree over the
+operation ids since the load, and a rewrite's shard sums the prefix of its pass. A row that an undo has inserted again still counts in all passes.
+
 ## Limits
 
 - A class that only a chain of several rules connects to the load's row is not followed.

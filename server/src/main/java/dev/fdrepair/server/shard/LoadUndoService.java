@@ -3,11 +3,13 @@ package dev.fdrepair.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -25,13 +27,17 @@ import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.undo.Dependency;
 import dev.fdrepair.storage.undo.HashCounts;
+import dev.fdrepair.storage.undo.IndependentRowCounter;
 import dev.fdrepair.storage.undo.LoadStatus;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
+import dev.fdrepair.storage.undo.SpreadFinder;
 import dev.fdrepair.storage.undo.SupportCounter;
+import dev.fdrepair.storage.undo.SupportQueries;
 import dev.fdrepair.storage.undo.UndoneLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,6 +71,9 @@ final class LoadUndoService {
 
   private static final int MAX_PAGE_HASH_COUNT = 1 << 15;
 
+  /** Each shard fetches the doubtful hashes of all shards. */
+  private static final int MAX_DOUBTFUL_HASH_COUNT = 1 << 19;
+
   /** The first query of a shard builds its counts. */
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(10);
 
@@ -80,7 +89,51 @@ final class LoadUndoService {
 
   private enum Scope {
     OWN_ROWS,
-    OWNED_HASHES
+    OWNED_HASHES,
+    DOUBTFUL_HASHES,
+    INDEPENDENT_ROWS
+  }
+
+  private final class Queries implements SupportQueries {
+    private final OperationAttempt undo;
+
+    Queries(OperationAttempt undo) {
+      this.undo = undo;
+    }
+
+    @Override
+    public long[] countSupport(long[] hashes) {
+      return queryOwners(undo, hashes);
+    }
+
+    @Override
+    public long[] countIndependentRows(long[] hashes) {
+      SupportRequest.Builder request =
+          SupportRequest.newBuilder()
+              .setOperation(undo)
+              .setCountsIndependentRows(true)
+              .addAllHashes(Longs.asList(hashes));
+      List<CompletableFuture<SupportResponse>> responses = new ArrayList<>();
+      for (int shard = 0; shard < undo.getShardCount(); shard++) {
+        responses.add(
+            controller
+                .getRouter()
+                .callLeader(shard, COUNT_SUPPORT, request.setShard(shard).build(), QUERY_TIMEOUT));
+      }
+      long[] counts = new long[hashes.length];
+      for (CompletableFuture<SupportResponse> future : responses) {
+        SupportResponse response = scheduler.await(future);
+        Arrays.setAll(counts, index -> counts[index] + response.getCounts(index));
+      }
+      return counts;
+    }
+
+    @Override
+    public int getMaxDoubtfulHashCount() {
+      return Release.getActiveVersion().countsIndependentRows()
+          ? Math.min(MAX_PAGE_HASH_COUNT, MAX_DOUBTFUL_HASH_COUNT / undo.getShardCount())
+          : 0;
+    }
   }
 
   private record IndexId(ShardReplica replica, long tableId, long operationId, Scope scope) {}
@@ -101,8 +154,7 @@ final class LoadUndoService {
   Callable<StagedFile.Builder> createTask(ShardTable table, OperationAttempt undo) {
     UndoneLoad load = openLoad(table, undo);
     return () -> {
-      LoadUndoWriter.Result result =
-          LoadUndoWriter.writePatch(load, hashes -> queryOwners(undo, hashes));
+      LoadUndoWriter.Result result = LoadUndoWriter.writePatch(load, new Queries(undo));
       return UndoTasks.describePatch(result.patch())
           .setLoadUndo(
               LoadUndoCounts.newBuilder()
@@ -203,8 +255,14 @@ final class LoadUndoService {
   private CompletableFuture<SupportResponse> countSupport(SupportRequest request) {
     OperationAttempt undo = request.getOperation();
     return readIndex(
-        createId(request.getShard(), undo, Scope.OWNED_HASHES),
-        table -> () -> sumRange(table, undo, request.getShard()),
+        createId(
+            request.getShard(),
+            undo,
+            request.getCountsIndependentRows() ? Scope.INDEPENDENT_ROWS : Scope.OWNED_HASHES),
+        table ->
+            request.getCountsIndependentRows()
+                ? createIndependentRowTask(table, undo, request.getShard())
+                : () -> sumOwnedRange(table, undo, request.getShard()),
         counts ->
             SupportResponse.newBuilder()
                 .addAllCounts(Lists.transform(request.getHashesList(), counts::getCount))
@@ -213,10 +271,16 @@ final class LoadUndoService {
 
   private CompletableFuture<SupportRange> readRange(SupportRangeRequest request) {
     return readIndex(
-        createId(request.getShard(), request.getOperation(), Scope.OWN_ROWS),
+        createId(
+            request.getShard(),
+            request.getOperation(),
+            request.getListsDoubtfulHashes() ? Scope.DOUBTFUL_HASHES : Scope.OWN_ROWS),
         table -> {
           UndoneLoad load = openLoad(table, request.getOperation());
-          return () -> SupportCounter.countSupport(load);
+          return () ->
+              request.getListsDoubtfulHashes()
+                  ? SpreadFinder.listDoubtfulHashes(load, new Queries(request.getOperation()))
+                  : SupportCounter.countSupport(load);
         },
         counts -> {
           SupportRange.Builder range = SupportRange.newBuilder();
@@ -230,18 +294,38 @@ final class LoadUndoService {
         });
   }
 
-  /** The owners start at different shards, so that all shards count their rows at once. */
-  private HashCounts sumRange(ShardTable table, OperationAttempt undo, int owner) {
-    int shardCount = undo.getShardCount();
+  private Callable<HashCounts> createIndependentRowTask(
+      ShardTable table, OperationAttempt undo, int shard) {
+    UndoneLoad load = openLoad(table, undo);
+    SupportRangeRequest.Builder range =
+        SupportRangeRequest.newBuilder()
+            .setOperation(undo)
+            .setListsDoubtfulHashes(true)
+            .setFirstHash(Long.MIN_VALUE)
+            .setLastHash(Long.MAX_VALUE);
+    return () -> {
+      try (HashCounts doubtfulHashes = sumRange(table, range, shard)) {
+        return IndependentRowCounter.countRows(load, doubtfulHashes);
+      }
+    };
+  }
+
+  private HashCounts sumOwnedRange(ShardTable table, OperationAttempt undo, int owner) {
+    return sumRange(
+        table,
+        SupportRangeRequest.newBuilder()
+            .setOperation(undo)
+            .setFirstHash(getFirstHash(owner, undo.getShardCount()))
+            .setLastHash(getFirstHash(owner + 1, undo.getShardCount()) - 1),
+        owner);
+  }
+
+  /** The callers start at different shards, so that all shards count their rows at once. */
+  private HashCounts sumRange(ShardTable table, SupportRangeRequest.Builder range, int firstShard) {
+    int shardCount = range.getOperation().getShardCount();
     Deque<SupportRangeRequest> pending = new ArrayDeque<>();
     for (int offset = 0; offset < shardCount; offset++) {
-      pending.add(
-          SupportRangeRequest.newBuilder()
-              .setShard((owner + offset) % shardCount)
-              .setOperation(undo)
-              .setFirstHash(getFirstHash(owner, shardCount))
-              .setLastHash(getFirstHash(owner + 1, shardCount) - 1)
-              .build());
+      pending.add(range.setShard((firstShard + offset) % shardCount).build());
     }
     var counts = new HashCounts(table.store().getFiles());
     try {

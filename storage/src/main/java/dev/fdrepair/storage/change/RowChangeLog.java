@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.change;
 
+import com.google.common.collect.Streams;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -13,12 +14,14 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -103,6 +106,19 @@ public final class RowChangeLog {
         });
   }
 
+  /** Counts the rows that the load {@code operationId} wrote, and that purges have removed. */
+  public long countPurgedRows(long operationId) {
+    return getStoredCommit(operationId).getPurgedRowCount()
+        + Streams.stream(blocks.readLoadBlocks(compacted.getArchive(), operationId))
+            .mapToLong(ChangeBlock::getPurgedRowCount)
+            .sum();
+  }
+
+  /** Returns the markers of the latest repairs, in log order. */
+  public List<RepairMarker> listRepairs() {
+    return layers.repairs();
+  }
+
   private void readLoad(long operationId, Consumer<ChangeBlock> reader) {
     checkRetained(
         operationId > compacted.getExpiredOperationId(), "the changes of operation " + operationId);
@@ -155,9 +171,10 @@ public final class RowChangeLog {
   }
 
   /**
-   * Passes on the recorded deletions of rows that a repair after {@code position} can have seen.
+   * Passes on the recorded deletions of rows that a repair after {@code position} can have seen,
+   * each with a position that does not precede it.
    */
-  public void forEachDeletionAfterRepair(long position, Consumer<StoredRowChange> action) {
+  public void forEachDeletionAfterRepair(long position, ObjLongConsumer<StoredRowChange> action) {
     forEachBlockAfter(
         position,
         source -> source == ChangeBlock.Source.LOAD || source == ChangeBlock.Source.DELETED_ROWS,
@@ -166,7 +183,7 @@ public final class RowChangeLog {
                 .filter(row ->
                     block.getRepairPosition() > position
                         && row.getType() == StoredRowChange.Type.DELETE)
-                .forEach(action));
+                .forEach(row -> action.accept(row, block.getPosition())));
   }
 
   private void forEachBlockAfter(

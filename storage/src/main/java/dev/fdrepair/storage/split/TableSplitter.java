@@ -14,11 +14,15 @@ import dev.fdrepair.storage.archive.proto.StoredArchiveFile;
 import dev.fdrepair.storage.change.BlockArchive;
 import dev.fdrepair.storage.change.ChangeCodec;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
+import dev.fdrepair.storage.change.proto.StoredCommit;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.log.LogArchive;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.patch.RowPurge;
 import dev.fdrepair.storage.proto.MemtableMetadata;
@@ -27,6 +31,7 @@ import dev.fdrepair.storage.proto.StoredLayerStack;
 import dev.fdrepair.storage.proto.StoredManifest;
 import dev.fdrepair.storage.proto.StoredOperation;
 import dev.fdrepair.storage.proto.StoredRowDelta;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.state.ManifestReader;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +61,8 @@ public final class TableSplitter {
 
   /** Whether the only child has all rows, and so keeps the files that are not patches. */
   private final boolean keepsRows;
+
+  private final @Nullable List<Value> purgedKey;
 
   private final Map<String, List<String>> partsByMemtable = new HashMap<>();
   private final Map<String, List<StoredArchive>> partsByArchiveFile = new HashMap<>();
@@ -93,6 +102,7 @@ public final class TableSplitter {
     context = new SplitContext(files, childCount, childFunction, newFileListener);
     lists = new ListSplitter(context, byteCountListener);
     patches = purge == null ? new PatchSplitter(context) : new PatchPurger(context, purge);
+    purgedKey = purge == null ? null : purge.key();
     keepsRows = purge != null && purge.key() == null;
   }
 
@@ -159,6 +169,11 @@ public final class TableSplitter {
     if (keepsRows) {
       return part.build();
     }
+    Set<Long> loadPositions = findPendingLoadsOfPurgedRow(source);
+    for (StoredCommit.Builder load : part.getChangesBuilder().getLoadsBuilderList()) {
+      int addedCount = loadPositions.contains(load.getOverlayPosition()) ? 1 : 0;
+      load.setPurgedRowCount(child == 0 ? load.getPurgedRowCount() + addedCount : 0);
+    }
     part.getChangesBuilder()
         .getCompactedBuilder()
         .setArchive(
@@ -169,6 +184,29 @@ public final class TableSplitter {
                 child,
                 this::selectChanges));
     return part.build();
+  }
+
+  /** Returns the positions of the loads that have the purged key, and no change blocks yet. */
+  private Set<Long> findPendingLoadsOfPurgedRow(StoredManifest source) {
+    if (purgedKey == null) {
+      return Set.of();
+    }
+    PrimaryKey key = PrimaryKey.of(purgedKey);
+    LayerStack layers =
+        ManifestReader.readState(files, source.toByteString()).live.getSealedLayers();
+    Set<Long> pendingPositions =
+        source.getChanges().getPendingCommitsList().stream()
+            .map(StoredCommit::getOverlayPosition)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            Stream.of(layers.base()),
+            layers.overlays().stream()
+                .flatMap(overlay ->
+                    overlay instanceof Load load ? Stream.of(load.rows()) : Stream.empty()))
+        .filter(
+            rows -> pendingPositions.contains(rows.stamp().position()) && rows.findRow(key) != null)
+        .map(rows -> rows.stamp().position())
+        .collect(Collectors.toSet());
   }
 
   private StoredOperation.Builder selectOperation(StoredOperation operation, int child) {
@@ -287,10 +325,26 @@ public final class TableSplitter {
             .addAllRows(
                 Iterables.filter(
                     block.getRowsList(), row -> context.getChild(row.getKeyList()) == child))
+            .setPurgedRowCount(
+                child == 0 ? block.getPurgedRowCount() + countPurgedVoters(block) : 0)
             .build();
     return Optional.of(
         part.getRowsCount() == block.getRowsCount()
+                && part.getPurgedRowCount() == block.getPurgedRowCount()
             ? record
             : record.toBuilder().setContent(part.toByteString()).build());
+  }
+
+  /** The undo of the load must know that some of its rows' votes can no longer be counted. */
+  private int countPurgedVoters(ChangeBlock block) {
+    return block.getSource() != ChangeBlock.Source.LOAD
+        ? 0
+        : (int)
+            block.getRowsList().stream()
+                .filter(row ->
+                    (row.getType() == StoredRowChange.Type.INSERT
+                            || row.getType() == StoredRowChange.Type.UPDATE)
+                        && context.getChild(row.getKeyList()) == SplitContext.NO_CHILD)
+                .count();
   }
 }

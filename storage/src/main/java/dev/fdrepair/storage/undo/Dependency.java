@@ -5,6 +5,7 @@ import dev.fdrepair.core.Value;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,20 +26,38 @@ public record Dependency(
 
   /** Identifies a group of this rule together with one dependent value, on every shard alike. */
   long hashGroupValue(IntFunction<@Nullable Value> determinantCells, @Nullable Value value) {
-    return addDeterminant(Hashes.combineHashes(dependent, hashCell(value)), determinantCells);
+    return combineGroupValue(column -> hashCell(determinantCells.apply(column)), hashCell(value));
+  }
+
+  /**
+   * Like {@link #hashGroupValue}, for the {@link Hashes#hashStable} of each cell, or 0 for NULL.
+   */
+  long combineGroupValue(IntToLongFunction determinantHashes, long valueHash) {
+    return addDeterminant(Hashes.combineHashes(dependent, valueHash), determinantHashes);
   }
 
   /** Like {@link #hashGroupValue}, for the group with any value. */
   long hashGroup(IntFunction<@Nullable Value> determinantCells) {
-    return addDeterminant(Hashes.mixBits(~dependent), determinantCells);
+    return addDeterminant(
+        Hashes.mixBits(~dependent), column -> hashCell(determinantCells.apply(column)));
   }
 
-  private long addDeterminant(long seed, IntFunction<@Nullable Value> determinantCells) {
+  /** Like {@link #hashGroupValue}, for the value in any group. */
+  long hashValue(@Nullable Value value) {
+    return Hashes.combineHashes(hashRule(), hashCell(value));
+  }
+
+  /** Like {@link #hashGroupValue}, for any value in any group. */
+  long hashRule() {
+    return addDeterminant(Hashes.mixBits(dependent), _ -> 1);
+  }
+
+  private long addDeterminant(long seed, IntToLongFunction determinantHashes) {
     long hash = seed;
     for (int column : determinant) {
       hash =
           Hashes.combineHashes(
-              Hashes.combineHashes(hash, column), hashCell(determinantCells.apply(column)));
+              Hashes.combineHashes(hash, column), determinantHashes.applyAsLong(column));
     }
     return hash;
   }

@@ -19,7 +19,6 @@ import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.undo.SpreadFinder.LoggedCell;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,12 +68,8 @@ public final class LoadUndoWriter {
     sizeCheck = new RestoredRowCheck(load.getFiles());
   }
 
-  /**
-   * {@code supportCounter} sums the counts of {@link SupportCounter} over all shards, for each
-   * hash.
-   */
-  public static Result writePatch(UndoneLoad load, UnaryOperator<long[]> supportCounter) {
-    SpreadFinder.Result spread = new SpreadFinder(load, supportCounter).findRewrites();
+  public static Result writePatch(UndoneLoad load, SupportQueries queries) {
+    SpreadFinder.Result spread = new SpreadFinder(load, queries).findRewrites();
     try (var writes = new WriteResolver(load);
         var writer = new PatchWriter(load.getFiles())) {
       return new LoadUndoWriter(load, spread, writes, writer).writeEntries();
@@ -92,7 +87,8 @@ public final class LoadUndoWriter {
     }
     sizeCheck.finishRow();
     return new Result(
-        new UndoPatch(writer.finish(), restoredCellCount, skippedCellCount),
+        new UndoPatch(
+            writer.finish(), restoredCellCount, skippedCellCount + spread.undecidedCount()),
         revertedRewriteCount,
         deletedRowCount,
         restoredRowCount,

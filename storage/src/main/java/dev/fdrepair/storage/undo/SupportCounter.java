@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.undo;
 
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +44,17 @@ public final class SupportCounter {
     var counts = new HashCounts(load.getFiles());
     try (var deletedRows = new ChangeIndex(load.getFiles())) {
       load.forEachChange(new SupportCounter(load, counts, deletedRows)::addLoadedRow, () -> {});
+      long purgedRowCount = load.getChanges().countPurgedRows(load.getStatus().operationId());
+      counts.add(SupportHashes.PURGED_ROWS, purgedRowCount);
+      counts.add(SupportHashes.UNKNOWN_ROWS, purgedRowCount);
       load.forEachLaterRewrite(votes -> {
         if (votes.rewrite().reason() == RewriteReason.VOTE) {
           for (VoteGroups.Winner winner : votes.listWinners()) {
-            counts.add(hashCopies(winner.groupValue()), 1);
+            counts.add(SupportHashes.hashCopies(winner.groupValue()), 1);
             counts.add(
-                hashCopiesOfPass(winner.groupValue(), votes.pass().log().getOperationId()), 1);
+                SupportHashes.hashCopiesOfPass(
+                    winner.groupValue(), votes.pass().log().getOperationId()),
+                1);
           }
         }
       });
@@ -61,18 +66,9 @@ public final class SupportCounter {
     return counts;
   }
 
-  /** Returns the hash that counts the rewrites of all later passes to {@code groupValue}. */
-  static long hashCopies(long groupValue) {
-    return Hashes.combineHashes(groupValue, 0);
-  }
-
-  static long hashCopiesOfPass(long groupValue, long operationId) {
-    return Hashes.combineHashes(groupValue, operationId);
-  }
-
   private void addLoadedRow(KeyChange change) {
-    boolean isInsert = change.type() == StoredRowChange.Type.INSERT;
-    if (!isInsert && change.type() != StoredRowChange.Type.UPDATE) {
+    List<Dependency> dependencies = load.listAffectedDependencies(change);
+    if (dependencies.isEmpty()) {
       return;
     }
     var changedColumns = new BitSet();
@@ -81,17 +77,9 @@ public final class SupportCounter {
       changedColumns.set(cell.column());
       loadedValues.put(cell.column(), Optional.ofNullable(cell.newValue()));
     }
-    List<Dependency> dependencies =
-        load.getDependencies().stream()
-            .filter(dependency ->
-                isInsert
-                    || changedColumns.get(dependency.dependent())
-                    || dependency.hasInputIn(changedColumns))
-            .toList();
-    if (dependencies.isEmpty()) {
-      return;
-    }
-    MergedRow row = load.findLoadedRow(change.key());
+    MergedRow currentRow = load.findCurrentLoadedRow(change.key());
+    MergedRow row =
+        currentRow != null ? currentRow : load.findEarliestRow(change.key()).orElse(null);
     if (row == null) {
       addDeletedRow(change.key(), dependencies, loadedValues);
       return;
@@ -123,7 +111,44 @@ public final class SupportCounter {
                 : state.getValue(column));
       }
     }
-    addVotes(dependencies, versions, valueSources);
+    addVotes(
+        change.key(), /* isDeleted= */ currentRow == null, dependencies, versions, valueSources);
+    addUnknownVotes(dependencies, row, changedColumns, loadedCells);
+  }
+
+  /** A history that has forgotten changes since the load can lack the cells that have voted. */
+  private void addUnknownVotes(
+      List<Dependency> dependencies,
+      MergedRow row,
+      BitSet changedColumns,
+      IntFunction<@Nullable Value> loadedCells) {
+    var hashes = new LongArraySet();
+    for (Dependency dependency : dependencies) {
+      int dependent = dependency.dependent();
+      boolean knowsGroup =
+          dependency.determinant().stream().allMatch(column -> hasLaterChanges(row, column));
+      boolean knowsValue = changedColumns.get(dependent) || hasLaterChanges(row, dependent);
+      if (knowsGroup != knowsValue) {
+        hashes.add(
+            knowsGroup
+                ? dependency.hashGroup(loadedCells)
+                : dependency.hashValue(loadedCells.apply(dependent)));
+      } else if (!knowsGroup) {
+        hashes.add(dependency.hashRule());
+      }
+    }
+    hashes.forEach((long hash) -> counts.add(SupportHashes.hashUnknown(hash), 1));
+    if (!hashes.isEmpty()) {
+      counts.add(SupportHashes.UNKNOWN_ROWS, 1);
+    }
+  }
+
+  /** Whether the cell's history has each of its changes after the load. */
+  private boolean hasLaterChanges(MergedRow row, int column) {
+    return !row.getHistory().hasChanges(column)
+        || row.getHistory().hasAllChanges(column)
+        || row.getCellHistory(column).changes().stream()
+            .anyMatch(change -> change.time() <= load.getCommit().time());
   }
 
   /** The record has no history, so the logs tell which of the row's values are those of passes. */
@@ -162,14 +187,18 @@ public final class SupportCounter {
     }
     List<IntFunction<@Nullable Value>> valueSources = new ArrayList<>();
     valueSources.add(loadedCells);
-    addVotes(dependencies, versions, valueSources);
+    addVotes(key, /* isDeleted= */ true, dependencies, versions, valueSources);
   }
 
   /** The row can have voted in the group of each of its {@code versions} since the load. */
   private void addVotes(
+      List<Value> key,
+      boolean isDeleted,
       List<Dependency> dependencies,
       List<IntFunction<@Nullable Value>> versions,
       List<IntFunction<@Nullable Value>> valueSources) {
+    OptionalLong firstOperationId =
+        isDeleted ? findOperationAfterDeletion(key) : OptionalLong.empty();
     for (Dependency dependency : dependencies) {
       var hashes = new LongArraySet();
       for (IntFunction<@Nullable Value> cells : versions) {
@@ -179,17 +208,40 @@ public final class SupportCounter {
         hashes.add(dependency.hashGroup(cells));
       }
       hashes.forEach((long hash) -> counts.add(hash, 1));
+      firstOperationId.ifPresent(operationId ->
+          hashes
+              .longStream()
+              .flatMap(hash -> SupportHashes.hashDeletion(load, hash, operationId))
+              .forEach(hash -> counts.add(hash, 1)));
     }
   }
 
-  /** Returns null if no repair has seen the deleted row. */
+  /** Returns the first known pass from which on none has seen the deleted row. */
+  private OptionalLong findOperationAfterDeletion(List<Value> key) {
+    StoredRowChange deletion = findDeletion(key);
+    if (deletion == null
+        || load.getLaterLogs().stream()
+            .flatMap(later -> later.log().findEntries(key).stream())
+            .anyMatch(entry -> entry.rewrite().reason() == RewriteReason.UNDO_DELETE)) {
+      return OptionalLong.empty();
+    }
+    return load.getLaterMarkers().entrySet().stream()
+        .filter(marker -> marker.getValue() > deletion.getPositionOffset())
+        .mapToLong(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** Returns null if no repair has seen the deleted row. Its position is an offset from 0. */
   private @Nullable StoredRowChange findDeletion(List<Value> key) {
     if (!hasReadDeletedRows) {
       hasReadDeletedRows = true;
       load.getChanges()
           .forEachDeletionAfterRepair(
               load.getCommit().position(),
-              change -> deletedRows.addChange(ChangeCodec.decodeKey(change), change));
+              (change, position) ->
+                  deletedRows.addChange(
+                      ChangeCodec.decodeKey(change),
+                      change.toBuilder().setPositionOffset(position).build()));
       deletedRows.finish();
     }
     return deletedRows.findChange(PrimaryKey.of(key));

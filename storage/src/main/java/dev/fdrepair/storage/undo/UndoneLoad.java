@@ -18,11 +18,14 @@ import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -37,6 +40,8 @@ public final class UndoneLoad {
   private final RowChangeLog changes;
   private final WriteStamp commit;
   private final Supplier<List<LaterLog>> laterLogs = Suppliers.memoize(this::openLaterLogs);
+  private final Supplier<NavigableMap<Long, Long>> laterMarkers =
+      Suppliers.memoize(this::indexMarkers);
   private final Supplier<Map<Long, Long>> loadTimesByUndoTime =
       Suppliers.memoize(this::indexLoadTimes);
 
@@ -110,6 +115,54 @@ public final class UndoneLoad {
   /** Returns the logs of the patches that have committed since the load, in order. */
   List<LaterLog> getLaterLogs() {
     return laterLogs.get();
+  }
+
+  /**
+   * Returns the positions of the snapshots of some operations since the load, by operation id. They
+   * ascend together. A shard forgets the older passes that have rewritten none of its rows.
+   */
+  NavigableMap<Long, Long> getLaterMarkers() {
+    return laterMarkers.get();
+  }
+
+  private NavigableMap<Long, Long> indexMarkers() {
+    NavigableMap<Long, Long> positions = new TreeMap<>();
+    changes
+        .listRepairs()
+        .forEach(repair -> positions.put(repair.getOperationId(), repair.getPosition()));
+    getLaterLogs()
+        .forEach(later ->
+            positions.putIfAbsent(later.log().getOperationId(), later.log().getMarkerPosition()));
+    positions.values().removeIf(position -> position <= commit.position());
+    return positions;
+  }
+
+  /** Returns the number of operation ids after that of the load and up to that of the undo. */
+  long countLaterOperations() {
+    return request.undoId() - request.load().operationId();
+  }
+
+  /** Whether a repair since the load has rewritten the cell. */
+  boolean isRewrittenLater(List<Value> key, int column) {
+    return getLaterLogs().stream()
+        .flatMap(later -> later.log().findEntries(key).stream())
+        .anyMatch(entry ->
+            !entry.superseded()
+                && entry.rewrite().column() == column
+                && entry.rewrite().reason().isRepair());
+  }
+
+  /** Returns the rules whose votes {@code change} can have affected. */
+  List<Dependency> listAffectedDependencies(KeyChange change) {
+    var changedColumns = new BitSet();
+    change.cells().forEach(cell -> changedColumns.set(cell.column()));
+    return getDependencies().stream()
+        .filter(dependency ->
+            change.type() == StoredRowChange.Type.INSERT
+                || (change.type() == StoredRowChange.Type.UPDATE
+                    && (changedColumns.get(dependency.dependent())
+                        || dependency.hasInputIn(changedColumns))))
+        .toList();
   }
 
   Optional<RewriteLog> findLog(long operationId) {
@@ -210,21 +263,14 @@ public final class UndoneLoad {
   }
 
   /**
-   * Returns the row that had {@code key} after the load, at the marker or else in the earliest
-   * retained snapshot. Returns null if it was deleted before all of these.
+   * Returns the row that had {@code key} after the load, unless it was deleted before the marker.
    */
-  @Nullable MergedRow findLoadedRow(List<Value> key) {
-    return Stream.concat(Stream.of(snapshot), laterSnapshots.stream())
-        .flatMap(rows -> Stream.ofNullable(rows.findRowWithHistory(key)))
-        .filter(row -> row.getHistory().getInsertPosition() <= commit.position())
-        .findFirst()
-        .orElse(null);
+  @Nullable MergedRow findCurrentLoadedRow(List<Value> key) {
+    MergedRow row = snapshot.findRowWithHistory(key);
+    return row != null && row.getHistory().getInsertPosition() <= commit.position() ? row : null;
   }
 
-  /**
-   * Like {@link #findLoadedRow}, but only in the snapshots, of which the earliest is nearest to the
-   * load.
-   */
+  /** Like {@link #findCurrentLoadedRow}, in the earliest retained snapshot that has the row. */
   Optional<MergedRow> findEarliestRow(List<Value> key) {
     return laterSnapshots.stream()
         .flatMap(rows -> Stream.ofNullable(rows.findRowWithHistory(key)))

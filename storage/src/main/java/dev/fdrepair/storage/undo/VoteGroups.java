@@ -7,8 +7,10 @@ import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -26,8 +28,21 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
    * @param lead the number of cells by which it outnumbered the row's value, or 0 if one row's time
    *     can have decided
    * @param otherCellCount the cells of the group that had another value at the time of the vote
+   * @param voteCount the cells that had the value, or 0 if it has not replaced the row's own
+   * @param partialHashes identify the group with any value, and the value in any group
    */
-  record Winner(long groupValue, long lead, long otherCellCount) {}
+  record Winner(
+      long groupValue,
+      long lead,
+      long otherCellCount,
+      long voteCount,
+      Dependency dependency,
+      List<Long> partialHashes) {
+    /** Stands for any value of the group of {@code cells}. */
+    static Winner ofGroup(Dependency dependency, IntFunction<@Nullable Value> cells, long lead) {
+      return new Winner(dependency.hashGroup(cells), lead, 0, 0, dependency, List.of());
+    }
+  }
 
   /** Returns none if the row is unknown. */
   List<Winner> listWinners() {
@@ -41,12 +56,14 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
         column -> findValue(row, rowRewrites, column, CellRewrite::oldValue);
     IntFunction<@Nullable Value> after =
         column -> findValue(row, rowRewrites, column, CellRewrite::newValue);
+    // Rules that differ only in their conditions have the same groups.
+    Set<List<Long>> distinctVotes = new HashSet<>();
     return load.getDependencies().stream()
         .flatMap(dependency ->
             rewrite.reason() == RewriteReason.VOTE
                 ? streamNewValue(dependency, List.of(before, after))
                 : streamRivals(dependency, before))
-        .distinct()
+        .filter(winner -> distinctVotes.add(List.of(winner.groupValue(), winner.lead())))
         .toList();
   }
 
@@ -66,13 +83,11 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
     if (!dependency.determinant().contains(rewrite.column())) {
       boolean isSpreadNull =
           dependency.dependent() == rewrite.column() && countVotes(rewrite.oldValue()) > 0;
-      return isSpreadNull
-          ? Stream.of(new Winner(dependency.hashGroup(cells), 0, 0))
-          : Stream.empty();
+      return isSpreadNull ? Stream.of(Winner.ofGroup(dependency, cells, 0)) : Stream.empty();
     }
     Value ownValue = cells.apply(dependency.dependent());
     if (rewrite.reason() == RewriteReason.PLACEHOLDER || !hasVotesOfDependent(cells)) {
-      return Stream.of(new Winner(dependency.hashGroup(cells), 0, 0));
+      return Stream.of(Winner.ofGroup(dependency, cells, 0));
     }
     List<Winner> rivals =
         rewrite.explanation().topValues().stream()
@@ -81,8 +96,7 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
             .toList();
     // An earlier round can have given a loaded row of the group the rival value.
     long maxLead = rivals.stream().mapToLong(Winner::lead).max().orElse(0);
-    return Stream.concat(
-        rivals.stream(), Stream.of(new Winner(dependency.hashGroup(cells), maxLead, 0)));
+    return Stream.concat(rivals.stream(), Stream.of(Winner.ofGroup(dependency, cells, maxLead)));
   }
 
   private boolean hasVotesOfDependent(IntFunction<@Nullable Value> cells) {
@@ -99,7 +113,10 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
     return new Winner(
         dependency.hashGroupValue(cells, winner),
         dependency.prefersLatest() ? 0 : countVotes(winner) - Math.max(1, countVotes(loser)),
-        rewrite.explanation().cellCount() - countVotes(winner));
+        rewrite.explanation().cellCount() - countVotes(winner),
+        rewrite.reason() == RewriteReason.VOTE ? countVotes(winner) : 0,
+        dependency,
+        List.of(dependency.hashGroup(cells), dependency.hashValue(winner)));
   }
 
   private long countVotes(@Nullable Value value) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -280,33 +279,105 @@ class LoadUndoTest {
     assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "3,a,A", "4,a,A");
   }
 
-  @Test
-  void revertsWhatPurgedRowsHaveSpread() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertsWhatPurgedRowsHaveSpread(boolean isCompacted) {
     createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A");
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
     int load = loadFeed("1,a,bad,u", "2,a,bad,u", "3,a,bad,u");
     repairTable();
+    if (isCompacted) {
+      loadFeed(
+          IntStream.range(0, 20_000)
+              .mapToObj(row -> "other" + row + ",b,B,c")
+              .toArray(String[]::new));
+    }
     List.of("1", "2").forEach(id -> fixture.admin.purgeRow(TABLE, Key.of(id).values()));
 
     undoLoad(load);
 
-    expectFailure("4,a,bad", () -> assertThat(readRows()).containsExactly("3,a,A", "4,a,A"));
+    assertThat(readRows()).startsWith("3,a,A", "4,a,A");
+  }
+
+  /** The typos lose by one and two votes, which the purged rows could have cast. */
+  @Test
+  void keepsRightRepairsBesidePurgedRowsAndCountsTheRewriteWithoutVoters() {
+    createTable("1,a,A", "2,b,B", "3,b,B", "4,b,typo", "5,c,C", "6,c,C", "7,c,typo");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("8,a,bad,c", "9,a,bad,c", "10,c,C,c");
+    repairTable();
+    List.of("8", "9").forEach(id -> fixture.admin.purgeRow(TABLE, Key.of(id).values()));
+
+    assertThat(undoLoad(load).getStatistics().getCellsSkipped()).isOne();
+
+    assertThat(readRows())
+        .containsExactly("1,a,bad", "2,b,B", "3,b,B", "4,b,B", "5,c,C", "6,c,C", "7,c,C");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zip, A, 0", "city, A, 0", "zip city, bad, 1"})
+  void decidesOrCountsASpreadValueWhoseVotersHaveForgottenTheirCells(
+      String editedColumns, String expectedCity, int expectedSkippedCount) {
+    createTable("1,a,A", "5,b,bad", "6,b,bad", "7,b,typo");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("2,a,bad,c", "3,a,bad,c", "4,a,bad,c");
+    repairTable();
+    Table table = fixture.client.openTable(TABLE);
+    for (int edit = 0; edit < 4; edit++) {
+      for (String column : Splitter.on(' ').split(editedColumns)) {
+        for (String id : List.of("2", "3", "4")) {
+          table.put(Key.of(id), Map.of(column, "edit" + edit + id));
+        }
+      }
+    }
+    // Five passes with rewrites release the first one's snapshot.
+    fixture.admin.setRules(TABLE, "zip -> city where zip = 'z'\nprotect zip");
+    for (int pass = 0; pass < 5; pass++) {
+      loadFeed("z1,z,Z,u", "z2,z,Z,u", "z3,z,Z,u", "typo" + pass + ",z,typo" + pass + ",c");
+      repairTable();
+    }
+
+    assertThat(undoLoad(load).getStatistics().getCellsSkipped()).isEqualTo(expectedSkippedCount);
+
+    assertThat(readRows()).contains("1,a," + expectedCity, "7,b,bad");
   }
 
   /** The first load's rows cannot have voted, because they were deleted before the second pass. */
-  @Test
-  void keepsARewriteThatFollowedTheDeletionOfTheLoadsRows() {
-    createTable("1,a,A", "2,a,A");
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 6"})
+  void keepsARewriteThatFollowedTheDeletionOfTheLoadsRows(
+      boolean deletesByLoad, int laterPassCount) {
+    createTable("1,a,A", "2,a,A", "6,b,B");
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
-    int load = loadFeed("3,a,A,c", "4,a,A,c");
+    int load = loadFeed("3,a,A,c", "4,a,A,c", "7,b,bad,c", "8,b,bad,c");
     repairTable();
-    loadFeed("3,,,d", "4,,,d", "5,a,typo,c");
+    for (String id : List.of("3", "4", "7", "8")) {
+      if (deletesByLoad) {
+        loadFeed(id + ",,,d");
+      } else {
+        fixture.client.openTable(TABLE).delete(Key.of(id));
+      }
+    }
+    loadFeed("5,a,typo,c");
+    IntStream.rangeClosed(0, laterPassCount).forEach(_ -> repairTable());
+
+    undoLoad(load);
+
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "5,a,A", "6,b,B");
+  }
+
+  @Test
+  void keepsARepairThatTheCopiesOfLaterPassesCannotHaveDecided() {
+    createTable("1,a,A", "2,a,A", "3,a,typo");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("4,a,A,c");
+    repairTable();
+    loadFeed("5,a,other,c");
     repairTable();
 
     undoLoad(load);
 
-    expectFailure(
-        "5,a,typo", () -> assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "5,a,A"));
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "3,a,A", "5,a,A");
   }
 
   /** The load changes only the last column, and thereby the rows that vote or the one that wins. */

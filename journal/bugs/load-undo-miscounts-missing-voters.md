@@ -1,0 +1,17 @@
+# The undo of a load miscounted the voters that were gone
+
+**Found by** the testers of the clients and of the feeds; the last row by reading the code.
+
+| Symptom | Cause |
+|---|---|
+| A spread value stayed, and nothing counted as skipped, after two of its three voters had been purged | A purge removes a row from the load's record, so its vote looked independent |
+| The same after four edits of the voters, once the pass's snapshot was gone | A history has three changes |
+| A right repair was reverted although the load's rows had been deleted before that pass | A deleted row counted in every later pass |
+| A right repair was reverted after later passes had repaired more rows of its group | Their copies counted as voters of the earlier pass |
+
+**Fix.** See [the design](../design/load-undo.md#unknown-votes). A purge counts the rows that it removes from each load. A rewrite that the unknown votes can have decided is checked against the table's other rows, and is then kept, reverted, or skipped and counted.
+
+**Cost.** One more query per batch of rewrites. Only an undo with such a rewrite scans the rules' columns. Until `finalize` it scans nothing, and counts every such rewrite as skipped.
+
+**Test.** `LoadUndoTest`: `revertsWhatPurgedRowsHaveSpread`, `keepsRightRepairsBesidePurgedRowsAndCountsTheRewriteWithoutVoters`, `decidesOrCountsASpreadValueWhoseVotersHaveForgottenTheirCells`,
+`keepsARewriteThatFollowedTheDeletionOfTheLoadsRows` and `keepsARepairThatTheCopiesOfLaterPassesCannotHaveDecided`.
