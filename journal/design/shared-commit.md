@@ -22,8 +22,8 @@ prepared and finished on the shards. Joining ends when it requests its commit, s
 load never waits.
 
 - A shard counts a member on top of the staged loads before it. Each shard does that at its own pace, so a group needs no further barrier.
-- The decision commits a prefix. An abort excludes all later members, because their counts and checks assumed it. An excluded client uploads its input
-  again and joins the next group; after the third exclusion it takes the lock alone. A dry run, a load of over 524,288 rows per shard, and one whose row sizes depend on stored cells never join.
+- The decision commits a prefix. An abort excludes all later members, because their counts and checks assumed it. An excluded client joins the next group
+  and uploads its input again; after the third exclusion it takes the lock alone. A dry run, a load of over 524,288 rows per shard, and one whose row sizes depend on stored cells never join.
 - Histories and the record of changes identify a load by its position and its logical time. The finish command therefore takes one position per
   member, through the offset that a restore already uses, and the controller's clock skips one millisecond per member.
 - The shards know only the first load's token. A member's is a SipHash of it, which the controller returns masked with the member's own.

@@ -219,9 +219,14 @@ public final class AdminClient {
    * the table lacks. That needs the admin role.
    */
   public LoadOperation beginLoad(String table, List<String> addedColumns) {
+    return beginLoad(table, addedColumns, /* ticket= */ 0);
+  }
+
+  /** {@code ticket} is 0, or {@link LoadOperation#getTicket} after an exclusion. */
+  public LoadOperation beginLoad(String table, List<String> addedColumns, long ticket) {
     addedColumns.forEach(name -> UnicodeText.checkEncodable(name, "a column name"));
     BeginLoadRequest request =
-        createLoadRequest(table)
+        createLoadRequest(table, ticket)
             .setTableId(calls.fetchTableId(table))
             .setRequiredVersion(calls.expectedTable().version())
             .addAllAddedColumns(addedColumns)
@@ -238,10 +243,15 @@ public final class AdminClient {
    * LoadOperation#isExcluded excluded} through no fault of its own.
    */
   public LoadOperation beginSharedLoad(String table, String loadId) {
+    return beginSharedLoad(table, loadId, /* ticket= */ 0);
+  }
+
+  /** {@code ticket} is 0, or {@link LoadOperation#getTicket} after an exclusion. */
+  public LoadOperation beginSharedLoad(String table, String loadId, long ticket) {
     return LoadOperation.begin(
         calls,
         AdminMethods.BEGIN_LOAD,
-        createLoadRequest(table)
+        createLoadRequest(table, ticket)
             .setTableId(calls.fetchTableId(table))
             .setRequiredVersion(calls.expectedTable().version())
             .setSharesCommit(true)
@@ -282,7 +292,8 @@ public final class AdminClient {
    * table becomes visible only if the load commits.
    */
   public LoadOperation beginFirstLoad(String table, Schema schema) {
-    BeginLoadRequest request = createLoadRequest(table).setSchema(encodeSchema(schema)).build();
+    BeginLoadRequest request =
+        createLoadRequest(table, /* ticket= */ 0).setSchema(encodeSchema(schema)).build();
     return LoadOperation.begin(calls, AdminMethods.BEGIN_FIRST_LOAD, request);
   }
 
@@ -369,9 +380,11 @@ public final class AdminClient {
         .setName(UnicodeText.checkEncodable(name, "the index name"));
   }
 
-  private BeginLoadRequest.Builder createLoadRequest(String table) {
+  private BeginLoadRequest.Builder createLoadRequest(String table, long ticket) {
+    long requestId = calls.createRequestId();
     return BeginLoadRequest.newBuilder()
-        .setRequestId(calls.createRequestId())
+        .setRequestId(requestId)
+        .setTicket(ticket != 0 ? ticket : requestId)
         .setTable(AdminCalls.checkTableName(table));
   }
 

@@ -36,11 +36,17 @@ public final class LoadOperation implements AutoCloseable {
   private final TableDescriptor table;
   private final LoadMembership membership;
   private final boolean sharesCommit;
+  private final long ticket;
   private volatile boolean isOpen = true;
 
   private LoadOperation(
-      AdminCalls calls, OperationId id, long token, OperationStatus status, boolean sharesCommit) {
-    this.sharesCommit = sharesCommit;
+      AdminCalls calls,
+      OperationId id,
+      long token,
+      OperationStatus status,
+      BeginLoadRequest request) {
+    this.sharesCommit = request.getSharesCommit() && request.getRequiredVersion() == 0;
+    this.ticket = request.getTicket();
     this.handle = LoadHandle.newBuilder().setOperationId(id.getId()).setLoadToken(token).build();
     this.calls = calls;
     this.id = id;
@@ -62,19 +68,18 @@ public final class LoadOperation implements AutoCloseable {
     if (status.hasDecision()) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }
-    var load =
-        new LoadOperation(
-            calls,
-            id,
-            token,
-            status,
-            request.getSharesCommit() && request.getRequiredVersion() == 0);
+    var load = new LoadOperation(calls, id, token, status, request);
     load.scheduleRenewal();
     return load;
   }
 
   public long getOperationId() {
     return id.getId();
+  }
+
+  /** Returns the number with which an excluded load keeps its position among the waiting ones. */
+  public long getTicket() {
+    return ticket;
   }
 
   /** Returns the secret that the shards require for staging. */
@@ -137,15 +142,23 @@ public final class LoadOperation implements AutoCloseable {
 
   /** Aborts the load, unless {@link #commit} or this method has already been called. */
   public void abort(String reason) {
+    endLoad(AbortLoadRequest.newBuilder().setReason(reason));
+  }
+
+  /** Like {@link #abort}, for a member that will begin again with its {@link #getTicket}. */
+  public void leaveCommit() {
+    endLoad(
+        AbortLoadRequest.newBuilder()
+            .setReason("the load has left the commit")
+            .setIsExclusion(true));
+  }
+
+  private void endLoad(AbortLoadRequest.Builder request) {
     if (isOpen) {
       isOpen = false;
       calls.callLeader(
           AdminMethods.ABORT_LOAD,
-          AbortLoadRequest.newBuilder()
-              .setOperationId(id.getId())
-              .setLoadToken(handle.getLoadToken())
-              .setReason(reason)
-              .build());
+          request.setOperationId(id.getId()).setLoadToken(handle.getLoadToken()).build());
     }
   }
 

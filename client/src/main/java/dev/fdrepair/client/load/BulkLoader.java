@@ -158,10 +158,11 @@ public final class BulkLoader {
         }
       }
       Consumer<List<RejectedRow>> singleRejectListener = callOnce(rejectListener);
+      long ticket = 0;
       while (true) {
         try (LoadOperation operation =
             tableId != 0
-                ? lockTable(request, tableId, addedColumns, stager.canShareCommit())
+                ? lockTable(request, tableId, addedColumns, stager.canShareCommit(), ticket)
                 : admin.beginFirstLoad(
                     request.table(), request.createSchema(layout.getColumnNames()))) {
           try {
@@ -180,10 +181,12 @@ public final class BulkLoader {
                 .orElseGet(() ->
                     runLoad(operation, plan.build(), number, stager, lease, singleRejectListener));
           } catch (FdRepairException failure) {
-            if (!EXCLUSION_CODES.contains(failure.getCode())
-                || !(operation.isExcluded() || stager.hasLeftCommit())) {
+            if (stager.hasLeftCommit()) {
+              operation.leaveCommit();
+            } else if (!EXCLUSION_CODES.contains(failure.getCode()) || !operation.isExcluded()) {
               throw failure;
             }
+            ticket = operation.getTicket();
             stager.restartAfterExclusion();
           }
         }
@@ -212,7 +215,11 @@ public final class BulkLoader {
 
   /** Waits behind any number of other loads. */
   private LoadOperation lockTable(
-      LoadRequest request, long tableId, List<String> addedColumns, boolean sharesCommit) {
+      LoadRequest request,
+      long tableId,
+      List<String> addedColumns,
+      boolean sharesCommit,
+      long ticket) {
     String table = request.table();
     var version = new AtomicLong();
     var commitNanos = new AtomicLong();
@@ -229,8 +236,8 @@ public final class BulkLoader {
             .withExpectedTable(new ExpectedTable(tableId, expectedTable.version()))
             .withLockWait(extendsWait);
     return sharesCommit
-        ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId())
-        : tableAdmin.beginLoad(table, addedColumns);
+        ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId(), ticket)
+        : tableAdmin.beginLoad(table, addedColumns, ticket);
   }
 
   private LoadResult runLoad(

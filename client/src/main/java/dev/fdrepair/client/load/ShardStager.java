@@ -86,6 +86,10 @@ final class ShardStager {
 
   private int exclusionCount;
   private boolean hasLeftCommit;
+
+  /** Whether the load has left a commit, because it can only upload its rows under the lock. */
+  private boolean needsLock;
+
   private Duration uploadTime = Duration.ZERO;
 
   /** The shards that {@link #uploadRows} has left ready for staging. */
@@ -144,6 +148,9 @@ final class ShardStager {
 
   /** Whether the uploaded rows can be staged quickly, and on top of any other loads. */
   boolean canShareCommit() {
+    if (exclusionCount > 0) {
+      return exclusionCount <= MAX_EXCLUSION_COUNT && !needsLock;
+    }
     return !uploads.isEmpty()
         && uploads.size() == unlockedPlan.getShardCount()
         && !unlockedPlan.getSettings().getDryRun()
@@ -157,16 +164,18 @@ final class ShardStager {
     return hasLeftCommit;
   }
 
-  /** Forgets what an excluded operation has staged, and uploads the rows for the next one. */
+  /**
+   * Forgets what an excluded operation has staged. The next one uploads the rows again once it has
+   * begun, because the later loads wait until then.
+   */
   void restartAfterExclusion() {
     uploads.clear();
     stagedShards.clear();
     stagings.clear();
     attemptCount = 0;
+    needsLock |= hasLeftCommit;
     hasLeftCommit = false;
-    if (++exclusionCount <= MAX_EXCLUSION_COUNT) {
-      uploadRows(unlockedPlan);
-    }
+    exclusionCount++;
   }
 
   /** Returns the final response of each shard. {@code plan} has the operation that is open. */

@@ -77,6 +77,7 @@ public record Catalog(CatalogState state) {
       case BEGIN_DROP -> TableTransitions.beginDrop(base, command.getBeginDrop());
       case BEGIN_LOAD ->
           TableTransitions.beginLoad(base, command.getBeginLoad(), command.getUsesRandomTableId());
+      case QUEUE_LOAD -> LoadQueue.addLoad(base, command.getQueueLoad());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
       case RECORD_UNCHANGED_RULES ->
           TableTransitions.recordUnchangedRules(base, command.getRecordUnchangedRules());

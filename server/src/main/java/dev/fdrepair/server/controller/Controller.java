@@ -2,6 +2,7 @@ package dev.fdrepair.server.controller;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
@@ -216,23 +217,36 @@ public final class Controller {
 
   /**
    * Like {@link #executeCommand}, but first waits briefly for the lock of {@code table}. A retry of
-   * the command keeps its position in the queue. Waiting writes nothing to the log.
+   * the command keeps its position in the queue. Only a load that waits is logged, once.
    */
   public CompletableFuture<Catalog> executeWhenUnlocked(
       String table, CatalogCommand.Builder command) {
     LockWaiters waiters = getLeadership().getLockWaiters();
     long requestId = LockWaiters.getRequestId(command);
-    waiters.recordWaiter(table, requestId, command.hasBeginLoad());
-    Predicate<Catalog> canJoin =
-        catalog -> LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent();
+    BeginLoadRequest load = command.getBeginLoad();
+    if (command.hasBeginLoad()) {
+      waiters.recordLoad(table, load, getLocalCatalog());
+    } else {
+      waiters.recordWaiter(table, requestId);
+    }
+    Predicate<Catalog> canJoin = catalog -> LoadGroups.findGroup(catalog, load).isPresent();
     // The order of the members decides which load's values remain.
     Predicate<Catalog> isAdmitted =
         catalog ->
             catalog.isLocked(table)
                 ? canJoin.test(catalog)
-                    && (waiters.isNextLoad(table, requestId)
+                    && ((waiters.isNextLoad(table, requestId)
+                            && !waiters.expectsEarlierLoad(table, load, catalog))
                         || catalog.findOperationByRequest(requestId).isPresent())
-                : waiters.isNext(table, requestId);
+                : waiters.isNext(table, requestId)
+                    && !waiters.expectsEarlierLoad(table, load, catalog);
+    if (LoadQueue.canAdd(getLocalCatalog(), load) && !isAdmitted.test(getLocalCatalog())) {
+      // The next poll repeats a command that fails.
+      var _ =
+          executeCommand(
+              CatalogCommand.newBuilder()
+                  .setQueueLoad(LoadQueue.getEntry(getLocalCatalog(), load)));
+    }
     return awaitCatalog(isAdmitted, LONG_POLL_TIMEOUT)
         .thenCompose(catalog -> {
           Optional<FdRepairException> refusal = findLockRefusal(catalog, command);

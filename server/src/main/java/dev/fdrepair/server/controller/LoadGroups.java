@@ -76,7 +76,7 @@ public final class LoadGroups {
 
   /** Records the aborted {@code member}, and excludes the later ones. The table is unchanged. */
   static Catalog abortMember(Catalog catalog, OperationRecord member) {
-    Catalog result = catalog.withOperation(member);
+    Catalog result = LoadQueue.addExcludedLoad(catalog.withOperation(member), member);
     return catalog.getOperation(member.getFirstOperationId()).getMemberOperationIdsList().stream()
         .filter(id -> id > member.getId())
         .findFirst()

@@ -61,6 +61,19 @@ final class TableTransitions {
             .setLoadToken(request.getLoadToken())
             .setSharesCommit(LoadGroups.sharesCommit(request))
             .setLoadId(request.getLoadId());
+    if (!LoadQueue.hasTicket(catalog, request)) {
+      return openLoad(catalog, request, load, usesRandomId);
+    }
+    load.setQueueEntry(LoadQueue.getEntry(catalog, request));
+    return openLoad(
+        LoadQueue.removeLoadsUpTo(catalog, load.getQueueEntry()), request, load, usesRandomId);
+  }
+
+  private static Catalog openLoad(
+      Catalog catalog,
+      BeginLoadRequest request,
+      OperationRecord.Builder load,
+      boolean usesRandomId) {
     Optional<OperationRecord> first = LoadGroups.findGroup(catalog, request);
     if (first.isPresent()) {
       return LoadGroups.addMember(catalog, first.get(), load);

@@ -21,6 +21,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.LoadGroups;
 import dev.fdrepair.server.controller.ReferenceChecks;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.DecideOperation;
@@ -131,6 +132,11 @@ public final class OperationService {
 
   private Empty renewLease(Catalog catalog, long operationId) {
     coordinator.renewLoadLease(catalog, operationId);
+    // A member learns of its exclusion only when it has sent its rows.
+    controller
+        .getLeadership()
+        .getLockWaiters()
+        .renewTicket(catalog.getOperation(operationId).getQueueEntry().getTicket());
     return Empty.getDefaultInstance();
   }
 
@@ -138,7 +144,10 @@ public final class OperationService {
     return readCatalogWithLoad(request.getOperationId(), request.getLoadToken())
         .thenCompose(_ ->
             controller.executeCommand(
-                createAbortCommand(request.getOperationId(), request.getReason())))
+                request.getIsExclusion()
+                    ? CatalogCommand.newBuilder()
+                        .setDecide(LoadGroups.createExclusion(request.getOperationId()))
+                    : createAbortCommand(request.getOperationId(), request.getReason())))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 

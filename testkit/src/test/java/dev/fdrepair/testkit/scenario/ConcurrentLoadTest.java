@@ -7,6 +7,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
@@ -14,6 +15,8 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.proto.LoadRecord;
 import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -110,6 +113,74 @@ class ConcurrentLoadTest {
 
     assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
     assertThat(countCommits()).isOne();
+  }
+
+  @Test
+  void waitingLoadsKeepTheirOrderUnderANewLeaderOfTheController() {
+    List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      for (int feed = 0; feed < 6; feed++) {
+        loads.add(startFeed(connectClient(), REQUEST, feed, Duration.ZERO));
+        fixture.simulation.runFor(Duration.ofMillis(730));
+      }
+      int leader = fixture.cluster.getStatus().getControllerLeader();
+      fixture.cluster.getProcess(leader).kill();
+      fixture.cluster.startNode(leader);
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
+  }
+
+  @Test
+  void loadsThatARefusedOneExcludesKeepTheirOrder() {
+    List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+    CompletableFuture<LoadResult> refusedLoad;
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      BulkLoader loader =
+          fixture
+              .client
+              .getLoader()
+              .withRejects(
+                  0,
+                  _ -> {
+                    scheduler.sleep(Duration.ofSeconds(1));
+                    throw new FdRepairException(ErrorCode.INVALID_INPUT, "refused");
+                  });
+      var rows = new ListRowSource(COLUMNS, List.of(List.of("refused", "zip", "city")));
+      refusedLoad = scheduler.startTask("refused", () -> loader.loadRows(REQUEST, rows, _ -> {}));
+      for (int feed = 0; feed < 4; feed++) {
+        // The earlier loads are larger, so their repeated uploads end later.
+        loads.add(startFeed(fixture.client, REQUEST, feed, Duration.ofSeconds(4L - feed)));
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+      }
+    }
+
+    assertThat(awaitAll(loads)).map(LoadResult::number).isSorted();
+    assertThat(refusedLoad).isCompletedExceptionally();
+    assertThat(readCount).hasValue(8);
+    assertFeedCount(4);
+  }
+
+  @Test
+  void killedClientOfAWaitingLoadDelaysTheNextOneByOneLease() {
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      var _ = startFeed(fixture.cluster.connectClient(process), REQUEST, 0, Duration.ZERO);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      process.kill();
+      fixture.simulation.runFor(Duration.ofSeconds(5));
+    }
+    CompletableFuture<LoadResult> load = startFeed(fixture.client, REQUEST, 1, Duration.ZERO);
+
+    fixture.simulation.runFor(LoadOperation.LEASE_DURATION);
+
+    assertThat(load).isCompleted();
+    assertFeedCount(1);
+  }
+
+  private FdRepairClient connectClient() {
+    return fixture.cluster.connectClient(fixture.cluster.startClientProcess());
   }
 
   @Test
