@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc;
 
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,12 @@ public interface Transport extends AutoCloseable {
 
   /** Sends a request without a response. It is dropped if the node is unreachable or congested. */
   <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request);
+
+  /**
+   * Runs a short {@code action} after {@code delay}, on an interactive network thread. Such a
+   * thread sets and cancels the timer without waking another one.
+   */
+  Scheduler.Timer scheduleAction(Duration delay, Runnable action);
 
   /**
    * Opens a TCP connection to a node, never through a relay, and closes it. The node's kernel

@@ -277,6 +277,25 @@ class NettyTransportTest {
     assertFailure(client.call(0, CUSTOM, REQUEST, TIMEOUT), ErrorCode.UNAVAILABLE);
   }
 
+  /** Calls that are this far apart bypass the event loop, which nothing else wakes here. */
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", TLS_HOST})
+  void callOnAQuietConnectionEndsByItsTimeoutOrWithTheConnection(String host) throws IOException {
+    startCluster(host);
+    cluster.dispatchers.getFirst().register(CUSTOM, _ -> new CompletableFuture<>());
+    Transport client = cluster.connectClient(Role.WRITER);
+    assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+
+    cluster.environment.scheduler().sleep(Duration.ofMillis(20));
+    assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    cluster.environment.scheduler().sleep(Duration.ofMillis(20));
+    assertFailure(client.call(0, CUSTOM, REQUEST, Duration.ofMillis(800)), ErrorCode.TIMEOUT);
+    CompletableFuture<BytesValue> response = client.call(0, CUSTOM, REQUEST, TIMEOUT);
+    cluster.transports.getFirst().close();
+
+    assertFailure(response, ErrorCode.CONNECTION_LOST);
+  }
+
   @Test
   void oversizedRequestIsRefusedBeforeItIsSent() throws IOException {
     startCluster("127.0.0.1");

@@ -144,6 +144,10 @@ public final class NodeJvm {
     options.add("-XX:+PerfDisableSharedMem");
     // Loading classes beyond this threshold, as a first backup does, causes a full collection.
     options.add("-XX:MetaspaceSize=1g");
+    if (System.getProperty("os.name").equals("Linux")) {
+      // This covers the compiled code too, which a node with few requests finds in no TLB.
+      options.add("-XX:+UseTransparentHugePages");
+    }
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
       // The live objects must fit the old generation, which by default is no larger than the
@@ -177,9 +181,6 @@ public final class NodeJvm {
     if (Runtime.getRuntime().availableProcessors() == 1) {
       // These threads spin while they wait for a thread that needs their core.
       Collections.addAll(options, "-XX:ParallelGCThreads=1", "-XX:-G1UseConcRefinement");
-    }
-    if (System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
     }
     return options;
   }

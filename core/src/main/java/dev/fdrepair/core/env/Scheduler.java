@@ -43,6 +43,22 @@ public interface Scheduler extends AutoCloseable {
   /** Returns an executor whose actions run one at a time, in order. They may block on the disk. */
   Executor createSerialExecutor(String name);
 
+  /** Like {@link #createSerialExecutor}, for actions that set many timers. */
+  default TimedExecutor createTimedExecutor(String name) {
+    Executor executor = createSerialExecutor(name);
+    return new TimedExecutor() {
+      @Override
+      public void execute(Runnable action) {
+        executor.execute(action);
+      }
+
+      @Override
+      public Timer schedule(Duration delay, Runnable action) {
+        return Scheduler.this.schedule(delay, () -> executor.execute(action));
+      }
+    };
+  }
+
   /** Like {@link #createSerialExecutor}, for bulk work that must yield to client requests. */
   default Executor createBackgroundExecutor(String name) {
     return createSerialExecutor(name);

@@ -31,6 +31,11 @@ public final class ThreadPriorities {
     }
   }
 
+  /** Whether the calling thread runs a {@link Scheduler}'s background tasks. */
+  public static boolean isBackgroundThread() {
+    return Thread.currentThread() instanceof ThreadScheduler.BackgroundThread;
+  }
+
   /** Returns the kernel's id of the calling platform thread, or -1 if that is unknown. */
   public static int getCurrentThreadId() {
     try {

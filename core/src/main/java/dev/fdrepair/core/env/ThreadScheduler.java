@@ -77,18 +77,28 @@ final class ThreadScheduler implements Scheduler {
   }
 
   @Override
+  public TimedExecutor createTimedExecutor(String name) {
+    return new ThreadTimedExecutor(
+        name, ignoreRejections(name, this::executeInForeground), foregroundPool::isShutdown);
+  }
+
+  @Override
   public Executor createBackgroundExecutor(String name) {
     return createSequentialExecutor(name, action -> executeInPool(backgroundPool, action));
   }
 
   private static Executor createSequentialExecutor(String name, Executor pool) {
-    return MoreExecutors.newSequentialExecutor(action -> {
+    return MoreExecutors.newSequentialExecutor(ignoreRejections(name, pool));
+  }
+
+  private static Executor ignoreRejections(String name, Executor pool) {
+    return action -> {
       try {
         pool.execute(action);
       } catch (RejectedExecutionException closed) {
         LOGGER.debug("Executor {} dropped an action after shutdown", name, closed);
       }
-    });
+    };
   }
 
   @Override
@@ -166,7 +176,7 @@ final class ThreadScheduler implements Scheduler {
 
   /** A pool thread that a background thread started would inherit its low priority. */
   private void executeInForeground(Runnable action) {
-    if (Thread.currentThread() instanceof BackgroundThread) {
+    if (ThreadPriorities.isBackgroundThread()) {
       timerExecutor.execute(() -> executeInPool(foregroundPool, action));
     } else {
       executeInPool(foregroundPool, action);
@@ -226,7 +236,7 @@ final class ThreadScheduler implements Scheduler {
     return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
   }
 
-  private static final class BackgroundThread extends Thread {
+  static final class BackgroundThread extends Thread {
     BackgroundThread(Runnable body) {
       super(body, "background");
       setDaemon(true);

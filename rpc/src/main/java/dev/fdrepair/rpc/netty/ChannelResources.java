@@ -12,6 +12,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -20,7 +21,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -42,6 +45,7 @@ final class ChannelResources implements AutoCloseable {
   private final EventLoopGroup interactiveGroup = createGroup("rpc-interactive");
   private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
   private final Map<TrafficClass, TrafficCounter> counters = new ConcurrentHashMap<>();
+  private final Map<EventLoop, LazyTasks> lazyTasksByLoop = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final HostResolver resolver = new HostResolver();
   private final Credentials credentials;
@@ -53,6 +57,21 @@ final class ChannelResources implements AutoCloseable {
   /** Large transfers have their own threads, so that they never delay interactive messages. */
   EventLoopGroup getGroup(TrafficClass trafficClass) {
     return trafficClass == TrafficClass.INTERACTIVE ? interactiveGroup : bulkGroup;
+  }
+
+  /** Prefers the calling thread. */
+  EventExecutor selectInteractiveLoop() {
+    for (EventExecutor eventLoop : interactiveGroup) {
+      if (eventLoop.inEventLoop()) {
+        return eventLoop;
+      }
+    }
+    return interactiveGroup.next();
+  }
+
+  LazyTasks getLazyTasks(EventLoop eventLoop) {
+    return lazyTasksByLoop.computeIfAbsent(
+        eventLoop, _ -> new LazyTasks((AbstractEventExecutor) eventLoop));
   }
 
   /** Starts every thread now, so that none inherits the low priority of a background task. */
@@ -121,7 +140,10 @@ final class ChannelResources implements AutoCloseable {
     }
     channel
         .pipeline()
-        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true), new FrameDecoder());
+        .addLast(
+            new DirectWriter(DirectWriter.MIN_WRITE_INTERVAL),
+            new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true),
+            new FrameDecoder());
   }
 
   /**

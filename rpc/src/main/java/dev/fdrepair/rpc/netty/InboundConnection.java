@@ -52,6 +52,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   /** Holds a client's incomplete request and its unsent responses. */
   private final MemoryAccount memory;
 
+  /** Null before the caller is accepted, and if the channel has closed by then. */
+  private @Nullable DirectWriter directWriter;
+
   private @Nullable Role role;
   private Hello callerHello = Hello.getDefaultInstance();
   private @Nullable ClusterOrigin checkedOrigin;
@@ -134,6 +137,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void sendResponse(ChannelHandlerContext context, ByteBuf response) {
+    if (directWriter != null && directWriter.tryWriteFrame(response)) {
+      return;
+    }
     int byteCount = chargesResponses ? response.readableBytes() : 0;
     memory.forceReserveBytes(byteCount);
     context.writeAndFlush(response).addListener(_ -> memory.releaseBytes(byteCount));
@@ -183,6 +189,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                     channel.pipeline().addFirst(new IdleClientHandler(memory, () -> true));
                   }
                   channel.writeAndFlush(acceptance);
+                  directWriter = channel.pipeline().get(DirectWriter.class);
+                  if (directWriter != null) {
+                    directWriter.start(channel);
+                  }
                 }));
   }
 

@@ -29,8 +29,10 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +161,9 @@ public final class NettyTransport implements Transport {
       } else {
         ByteBuf frame = Frame.encodeRequest(call.id(), method.id(), request);
         OutboundConnection connection = getConnection(new Route(nodeId, method.trafficClass()));
-        connection.getEventLoop().execute(() -> connection.sendCall(frame, call, timeout));
+        if (!connection.trySendCallDirectly(frame, call, timeout)) {
+          connection.getEventLoop().execute(() -> connection.sendCall(frame, call, timeout));
+        }
       }
     } catch (FdRepairException failure) {
       call.response().completeExceptionally(failure);
@@ -179,6 +183,17 @@ public final class NettyTransport implements Transport {
       connection.getEventLoop().execute(() -> connection.sendFrame(frame));
     } catch (FdRepairException | RejectedExecutionException _) {
       frame.release();
+    }
+  }
+
+  @Override
+  public Scheduler.Timer scheduleAction(Duration delay, Runnable action) {
+    try {
+      Future<?> timer =
+          resources.selectInteractiveLoop().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException _) {
+      return () -> {};
     }
   }
 
@@ -271,7 +286,7 @@ public final class NettyTransport implements Transport {
     ByteString payload = request.toByteString();
     EventLoop eventLoop = resources.getGroup(call.method().trafficClass()).next();
     eventLoop.execute(() -> {
-      call.scheduleTimeout(eventLoop, node.nodeId(), timeout);
+      call.scheduleTimeout(eventLoop, node.nodeId(), timeout, timeout);
       Futures.onCompletion(
           (CompletableFuture<R>) node.dispatcher().dispatch(call.method().id(), role, payload),
           (response, failure) -> {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of one connection. It queues requests until the handshake completes, and is
- * never reopened. Only {@link #isClosed} and {@link #hasReceivedWithin} may be called outside its
- * event loop.
+ * never reopened. Only {@link #isClosed}, {@link #hasReceivedWithin} and {@link
+ * #trySendCallDirectly} may be called outside its event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
@@ -77,6 +78,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private int unansweredProbeCount;
   private volatile boolean isHostRunning;
   private volatile long lastReceiveNanos = System.nanoTime();
+
+  /** Null until the handshake has completed. */
+  private volatile @Nullable DirectPath directPath;
+
+  private record DirectPath(DirectWriter writer, LazyTasks lazyTasks) {}
 
   private enum State {
     CONNECTING,
@@ -122,7 +128,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
                 close("the transport is closed");
               } else if (!isClosed()) {
                 connectSocket(
-                    host, resources, new CallerHandshake(authenticator, route, role, this::open));
+                    host,
+                    resources,
+                    new CallerHandshake(authenticator, route, role, () -> open(resources)));
               }
             },
             eventLoop);
@@ -168,10 +176,48 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
               createFailure(ErrorCode.OVERLOADED, unsentBytes + " bytes are waiting to be sent"));
     } else {
       pendingCalls.put(call.id(), call);
-      call.scheduleTimeout(eventLoop, route.nodeId(), timeout);
-      Futures.onCompletion(call.response(), (_, _) -> pendingCalls.remove(call.id()));
+      awaitResponse(call, timeout, timeout);
       sendFrame(frame);
     }
+  }
+
+  /** Sends a call without waking the event loop. Returns false if it needs {@link #sendCall}. */
+  boolean trySendCallDirectly(ByteBuf frame, PendingCall<?> call, Duration timeout) {
+    DirectPath path = directPath;
+    if (path == null || timeout.compareTo(LazyTasks.MAX_DELAY) < 0) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    // If the connection closes after the check of its state, it fails this call too.
+    pendingCalls.put(call.id(), call);
+    try {
+      if (isClosed() || !path.writer().tryWriteFrame(frame)) {
+        pendingCalls.remove(call.id());
+        return false;
+      }
+      path.lazyTasks().addTask(() -> monitorSentCall(call, timeout, startNanos));
+    } catch (RejectedExecutionException _) {
+      call.response()
+          .completeExceptionally(
+              createFailure(ErrorCode.CONNECTION_LOST, "the transport is closed"));
+    }
+    return true;
+  }
+
+  /** It is usually the response that has woken the event loop, so that no timer is needed. */
+  private void monitorSentCall(PendingCall<?> call, Duration timeout, long startNanos) {
+    if (call.response().isDone()) {
+      pendingCalls.remove(call.id());
+    } else {
+      awaitResponse(call, timeout, timeout.minusNanos(System.nanoTime() - startNanos));
+      hasUnansweredWrite = true;
+      scheduleProbe();
+    }
+  }
+
+  private void awaitResponse(PendingCall<?> call, Duration timeout, Duration remainingTime) {
+    call.scheduleTimeout(eventLoop, route.nodeId(), timeout, remainingTime);
+    Futures.onCompletion(call.response(), (_, _) -> pendingCalls.remove(call.id()));
   }
 
   /** Sends {@code frame}, unless the connection is closed or congested. */
@@ -245,12 +291,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  private void open() {
+  private void open(ChannelResources resources) {
     if (state == State.CONNECTING) {
       state = State.OPEN;
       addresses.setReachable(address, true);
       queuedFrames.forEach(this::writeFrame);
       queuedFrames.clear();
+      DirectWriter writer = Objects.requireNonNull(channel).pipeline().get(DirectWriter.class);
+      writer.start(channel);
+      directPath = new DirectPath(writer, resources.getLazyTasks(eventLoop));
     }
   }
 

@@ -23,8 +23,11 @@ record PendingCall<R extends MessageLite>(
     }
   }
 
-  /** Fails the call with TIMEOUT unless it completes within {@code timeout}. */
-  void scheduleTimeout(EventLoop eventLoop, int nodeId, Duration timeout) {
+  /**
+   * Fails the call with TIMEOUT unless it completes within the {@code remainingTime} of its {@code
+   * timeout}.
+   */
+  void scheduleTimeout(EventLoop eventLoop, int nodeId, Duration timeout, Duration remainingTime) {
     Future<?> timer =
         eventLoop.schedule(
             () ->
@@ -33,7 +36,7 @@ record PendingCall<R extends MessageLite>(
                         ErrorCode.TIMEOUT,
                         "node %d did not answer %s within %d ms"
                             .formatted(nodeId, method.name(), timeout.toMillis()))),
-            timeout.toNanos(),
+            remainingTime.toNanos(),
             TimeUnit.NANOSECONDS);
     Futures.onCompletion(response, (_, _) -> timer.cancel(false));
   }

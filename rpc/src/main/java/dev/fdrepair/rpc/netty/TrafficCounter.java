@@ -19,6 +19,11 @@ final class TrafficCounter extends ChannelDuplexHandler {
     return new Transport.TrafficCount(sentBytes.sum(), receivedBytes.sum(), writeCount.sum());
   }
 
+  void recordWrite(int byteCount) {
+    sentBytes.add(byteCount);
+    writeCount.increment();
+  }
+
   /** Adds the bytes that {@code other} has counted. */
   void addCount(TrafficCounter other) {
     writeCount.add(other.writeCount.sum());
@@ -35,8 +40,7 @@ final class TrafficCounter extends ChannelDuplexHandler {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
       throws Exception {
-    sentBytes.add(((ByteBuf) message).readableBytes());
-    writeCount.increment();
+    recordWrite(((ByteBuf) message).readableBytes());
     super.write(context, message, promise);
   }
 }

@@ -87,6 +87,11 @@ public final class RelayingTransport implements Transport {
   }
 
   @Override
+  public Scheduler.Timer scheduleAction(Duration delay, Runnable action) {
+    return directTransport.scheduleAction(delay, action);
+  }
+
+  @Override
   public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
     return directTransport.probeHost(nodeId, timeout);
   }

@@ -9,6 +9,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.TimedExecutor;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
@@ -33,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -109,7 +109,7 @@ public final class RaftService {
    */
   public <R> void register(
       GroupId group, List<Integer> initialNodes, StateMachine.Factory<R> factory) {
-    Executor executor = environment.scheduler().createSerialExecutor(group.toString());
+    TimedExecutor executor = environment.scheduler().createTimedExecutor(group.toString());
     var context =
         new GroupContext(
             environment,

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
@@ -93,6 +94,11 @@ public final class SimulatedTransport implements Transport {
   @Override
   public <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request) {
     sendRequest(new Request(this, nodeId, method, request.toByteString(), null));
+  }
+
+  @Override
+  public Scheduler.Timer scheduleAction(Duration delay, Runnable action) {
+    return scheduler.schedule(delay, action);
   }
 
   @Override

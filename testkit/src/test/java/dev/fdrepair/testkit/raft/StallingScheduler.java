@@ -2,6 +2,8 @@ package dev.fdrepair.testkit.raft;
 
 import com.google.common.reflect.Reflection;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.TimedExecutor;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,7 +25,11 @@ final class StallingScheduler {
   Scheduler asScheduler() {
     return Reflection.newProxy(
         Scheduler.class,
-        (_, method, arguments) -> {
+        (proxy, method, arguments) -> {
+          if (method.getReturnType() == TimedExecutor.class) {
+            // The default implementation builds on a serial executor, which the proxy wraps.
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          }
           try {
             Object result = method.invoke(delegate, arguments);
             return result instanceof Executor executor ? wrapExecutor(executor) : result;

@@ -5,6 +5,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.TimedExecutor;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.MembershipView;
@@ -12,7 +13,6 @@ import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftOptions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ public record GroupContext(
     BooleanSupplier isStarting,
     GroupId group,
     Placement initialPlacement,
-    Executor executor) {
+    TimedExecutor executor) {
 
   public int localNode() {
     return options.nodeId();
@@ -51,7 +51,7 @@ public record GroupContext(
 
   /** Runs {@code action} on the group's executor after {@code delay}. */
   public void schedule(Duration delay, Runnable action) {
-    environment.scheduler().schedule(delay, () -> executor.execute(action));
+    executor.schedule(delay, action);
   }
 
   /**

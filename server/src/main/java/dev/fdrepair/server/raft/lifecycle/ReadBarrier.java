@@ -57,7 +57,7 @@ final class ReadBarrier {
     this.stallBackoffEndNanos = context.getNanoTime();
     this.context = context;
     this.statusSupplier = statusSupplier;
-    this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
+    this.hedgeTimer = new HedgeTimer(context.transport()::scheduleAction);
   }
 
   /**

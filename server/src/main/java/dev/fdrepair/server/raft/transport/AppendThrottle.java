@@ -15,7 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Suppresses the appends that no commit needs. To Raft, a suppressed append is a lost message.
@@ -49,7 +49,7 @@ public final class AppendThrottle {
   public AppendThrottle(GroupContext context, RaftNodeImpl node) {
     this.context = context;
     this.node = node;
-    this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
+    this.hedgeTimer = new HedgeTimer(context.executor()::schedule);
   }
 
   /** Returns whether {@code request} is to be sent. */
@@ -74,7 +74,7 @@ public final class AppendThrottle {
   }
 
   /** Bounds the deferral of {@code count} commands that are about to be appended. */
-  public void recordBatch(int count, long byteCount, Future<?> commit) {
+  public void recordBatch(int count, long byteCount, CompletableFuture<?> commit) {
     // A follower that lags by more than the retained entries would need a snapshot.
     int limit = Math.min(MAX_DEFERRED_ENTRIES, context.options().getRetainedEntryCount() / 2);
     deferredBytes += byteCount;

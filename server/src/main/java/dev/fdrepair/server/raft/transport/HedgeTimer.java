@@ -1,17 +1,13 @@
 package dev.fdrepair.server.raft.transport;
 
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 
-/**
- * Detects the requests that a {@link PreferredQuorum} has not answered in time. All requests share
- * one timer, because scheduling one for each would wake the timer thread twice. Thread-safe.
- */
+/** Detects the requests that a {@link PreferredQuorum} has not answered in time. Thread-safe. */
 public final class HedgeTimer {
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(7).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(25).toNanos();
@@ -25,49 +21,40 @@ public final class HedgeTimer {
 
   private static final long STEP_NANOS = Duration.ofMillis(1).toNanos() / 10;
 
-  private final Scheduler scheduler;
+  private final BiFunction<Duration, Runnable, Scheduler.Timer> timerFactory;
+  private volatile long delayNanos = MIN_DELAY_NANOS;
 
-  /** In order of their start. A timer is scheduled if and only if the queue is not empty. */
-  private final Queue<Request> requests = new ArrayDeque<>();
-
-  private long delayNanos = MIN_DELAY_NANOS;
-
-  private record Request(Future<?> result, long deadlineNanos, Runnable hedge) {}
-
-  public HedgeTimer(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  /**
+   * {@code timerFactory} should use the thread that starts and completes the requests, because a
+   * timer on any other would wake that thread twice per request.
+   */
+  public HedgeTimer(BiFunction<Duration, Runnable, Scheduler.Timer> timerFactory) {
+    this.timerFactory = timerFactory;
   }
 
-  /** Runs {@code hedge} on the timer thread, unless {@code result} completes within the delay. */
-  public synchronized void addRequest(Future<?> result, Runnable hedge) {
-    if (requests.isEmpty()) {
-      scheduler.schedule(Duration.ofNanos(delayNanos), this::runOverdueHedges);
-    }
-    requests.add(new Request(result, scheduler.getNanoTime() + delayNanos, hedge));
+  /** Runs {@code hedge} in a timer, unless {@code result} completes within the delay. */
+  public void addRequest(CompletableFuture<?> result, Runnable hedge) {
+    var isDecided = new AtomicBoolean();
+    Scheduler.Timer timer =
+        timerFactory.apply(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              if (!isDecided.getAndSet(true)) {
+                adjustDelay(STEPS_PER_HEDGE);
+                hedge.run();
+              }
+            });
+    Futures.onCompletion(
+        result,
+        (_, _) -> {
+          if (!isDecided.getAndSet(true)) {
+            timer.cancel();
+            adjustDelay(-1);
+          }
+        });
   }
 
-  private void runOverdueHedges() {
-    takeOverdueHedges().forEach(Runnable::run);
-  }
-
-  private synchronized List<Runnable> takeOverdueHedges() {
-    List<Runnable> hedges = new ArrayList<>();
-    long nowNanos = scheduler.getNanoTime();
-    int previousCount = requests.size();
-    requests.removeIf(request -> request.result().isDone());
-    int timelyCount = previousCount - requests.size();
-    while (!requests.isEmpty() && requests.element().deadlineNanos() - nowNanos <= 0) {
-      hedges.add(requests.remove().hedge());
-    }
-    delayNanos =
-        Math.clamp(
-            delayNanos + STEP_NANOS * ((long) STEPS_PER_HEDGE * hedges.size() - timelyCount),
-            MIN_DELAY_NANOS,
-            MAX_DELAY_NANOS);
-    if (!requests.isEmpty()) {
-      Duration delay = Duration.ofNanos(requests.element().deadlineNanos() - nowNanos);
-      scheduler.schedule(delay, this::runOverdueHedges);
-    }
-    return hedges;
+  private synchronized void adjustDelay(int stepCount) {
+    delayNanos = Math.clamp(delayNanos + STEP_NANOS * stepCount, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
   }
 }
