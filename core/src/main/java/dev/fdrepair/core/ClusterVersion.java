@@ -212,6 +212,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether the resolvers of a pass start its search for majorities that consist of copies. */
+  public boolean probesWitnessesAtResolvers() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a node keeps a load's uploaded shards in later attempts, and reads several parts. */
   public boolean resumesUploads() {
     return isAtLeast(V9);

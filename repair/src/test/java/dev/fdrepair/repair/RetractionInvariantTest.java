@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.RandomCatalog.LabelKind;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +182,41 @@ class RetractionInvariantTest {
         });
 
     assertThat(Iterables.concat(originsByWorker)).hasSize(100).containsOnly(Value.of("S1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void allWaysOfFindingCopiesMakeTheSameRewrites(long seed) {
+    var catalog = new RandomCatalog(seed, LabelKind.TEXT);
+    catalog.addBackground(true);
+    var random = new SplittableRandom(seed);
+    Map<Integer, String> newLabels = new HashMap<>();
+    for (int item = 0; item < 150; item++) {
+      String label = catalog.drawNewLabel();
+      int originalCount = random.nextInt(1, 4);
+      int firstRow = addItem(catalog, originalCount, label, random.nextInt(20), "-").getFirst();
+      newLabels.put(firstRow, catalog.drawLabel());
+    }
+    catalog.table.runPass();
+    catalog.table.loadCells("label", newLabels);
+    var options = new RepairOptions(RepairPolicy.GUARDED, 1, 1);
+    RepairOptions withWitnesses =
+        options.withParameters(
+            InferenceParameters.DEFAULT.withValue(Parameter.MIN_WITNESS_CELL_COUNT, 0));
+
+    List<List<Rewrite>> expected = listRewrites(catalog.table, options);
+
+    assertThat(Iterables.concat(expected))
+        .anyMatch(rewrite -> newLabels.containsValue(String.valueOf(rewrite.newValue())))
+        .anyMatch(rewrite -> !newLabels.containsValue(String.valueOf(rewrite.newValue())));
+    assertThat(listRewrites(catalog.table, withWitnesses)).isEqualTo(expected);
+    assertThat(listRewrites(catalog.table, withWitnesses.withClusterVersion(ClusterVersion.V8)))
+        .isEqualTo(expected);
+  }
+
+  private static List<List<Rewrite>> listRewrites(VersionedTable table, RepairOptions options) {
+    return table.runJob(
+        context -> RepairPass.runFullPass(context, options).rewritesByBatch().getFirst());
   }
 
   /** Returns the rows of the feed, which precede those of the other sources. */

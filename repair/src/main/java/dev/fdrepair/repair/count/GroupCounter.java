@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,13 @@ public interface GroupCounter {
   default Violations findViolations(Collection<Integer> columns, RowSelection selection) {
     return findViolations(columns, selection, List.of());
   }
+
+  /**
+   * Looks for a witness of each tested value of each violating group, among a few rows with that
+   * value. If no row at all is one, the group's key reaches {@code consumer} on some worker. So do
+   * the keys of a few other groups. It follows a search, and precedes all rewrites.
+   */
+  void findUnwitnessedGroups(WitnessCriteria criteria, Consumer<GroupKey> consumer);
 
   /** Returns the reductions that the next search or lookup runs, without a round of their own. */
   ReductionBatch getNextReductions();

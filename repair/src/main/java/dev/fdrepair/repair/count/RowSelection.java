@@ -16,9 +16,14 @@ public enum RowSelection {
   NAMED_GROUPS,
   /**
    * Like {@link #NAMED_GROUPS}, but only a few rows of each group, or none. They have the majority
-   * value in every requested column. Which ones they are depends on the placement.
+   * value in every requested column. Which ones they are depends on the placement. Only a cluster
+   * of version 8 uses it.
    */
-  WITNESSES;
+  WITNESSES,
+  /**
+   * Like {@link #NAMED_GROUPS}, but with the summaries, and only of the groups that violate a rule.
+   */
+  NAMED_VIOLATING_GROUPS;
 
   /** Whether the rows that do not dissent are selected too in the group with this summary. */
   public boolean selectsAllRows(GroupSummary summary) {

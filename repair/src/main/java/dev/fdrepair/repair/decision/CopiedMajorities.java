@@ -6,10 +6,14 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.ValueAggregate;
+import dev.fdrepair.repair.count.WitnessCriteria;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
@@ -21,10 +25,12 @@ import dev.fdrepair.repair.wire.Outbox;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Finds the majorities all of whose rows are copies, by reading their histories on all workers. The
@@ -58,6 +64,18 @@ final class CopiedMajorities implements AutoCloseable {
     void addIds(GroupRows group, int row, RowHistory history, LongList ids);
   }
 
+  private static final class CopyCriteria implements WitnessCriteria {
+    @Override
+    public List<ValueAggregate> listTestedValues(ColumnSummary counts) {
+      return listSmallMajorities(counts);
+    }
+
+    @Override
+    public boolean isWitness(Determinant determinant, RowHistory history) {
+      return hasNoCopy(determinant, history);
+    }
+  }
+
   /** Adds {@code majority} under the next index. */
   void addMajority(RetractionCheck.Majority majority) {
     majorityIds.add(majority.id());
@@ -89,23 +107,70 @@ final class CopiedMajorities implements AutoCloseable {
       clearMajoritiesWithWitness(candidates);
     }
     int[] indexes = candidates.stream().toArray();
-    int[] copyCounts =
-        exchangeCounts(
-            readRows(RowSelection.NAMED_GROUPS, indexes, this::addCopies),
-            Arrays.stream(indexes).mapToLong(majorityIds::get).toArray());
-    for (int position = 0; position < indexes.length; position++) {
-      int index = indexes[position];
-      candidates.set(index, copyCounts[position] == groupsAndCounts.getLowInt(index));
-    }
-    return candidates;
+    return testMajorities(indexes, selectGroups(RowSelection.NAMED_GROUPS, indexes));
   }
 
-  /** A <em>witness</em> is a row of a group's majorities that has no copy. One or two are read. */
+  /**
+   * Adds the majorities of this worker's rows in the groups that a probe for a witness has left
+   * open, and returns the indexes of those that consist of copies. A <em>witness</em> is a row that
+   * has no copy. The instance must be empty, and the table unchanged. Collective.
+   */
+  BitSet addAndTestUnwitnessedMajorities() {
+    List<GroupRows> localGroups;
+    try (var keys = new GroupKeySet(context)) {
+      context.counter().findUnwitnessedGroups(new CopyCriteria(), keys::addKey);
+      localGroups = selectGroups(RowSelection.NAMED_VIOLATING_GROUPS, keys.getKeys());
+    }
+    for (GroupRows group : localGroups) {
+      GroupSummary summary = group.summary();
+      for (Rule rule : group.determinant().rules()) {
+        if (summary.isViolated(rule.dependent())) {
+          addMajorities(group, rule);
+        }
+      }
+    }
+    return testMajorities(IntStream.range(0, getSize()).toArray(), localGroups);
+  }
+
+  /** Adds the values of the dependent of {@code rule} to which a row without a vote can yield. */
+  void addMajorities(GroupRows group, Rule rule) {
+    for (ValueAggregate top : listSmallMajorities(group.summary().decodeColumn(rule.dependent()))) {
+      addMajority(RetractionCheck.Majority.of(rule, group.key(), top.value(), top.rowCount()));
+    }
+  }
+
+  /** A row without a vote yields only to the majority value, or to the other row of a pair. */
+  private static List<ValueAggregate> listSmallMajorities(ColumnSummary counts) {
+    List<ValueAggregate> majorities = new ArrayList<>(2);
+    for (ValueAggregate top : counts.topValues()) {
+      if (top.rowCount() <= RetractionCheck.MAX_COPY_RATIO * (counts.rowCount() - top.rowCount())
+          && (counts.rowCount() == 2 || counts.isMajorityValue(top.value()))) {
+        majorities.add(top);
+      }
+    }
+    return majorities;
+  }
+
+  /** Returns those of {@code indexes} whose rows, which are in {@code localGroups}, are copies. */
+  private BitSet testMajorities(int[] indexes, List<GroupRows> localGroups) {
+    int[] copyCounts =
+        exchangeCounts(
+            readRows(localGroups, this::addCopies),
+            Arrays.stream(indexes).mapToLong(majorityIds::get).toArray());
+    var copiedIndexes = new BitSet();
+    for (int position = 0; position < indexes.length; position++) {
+      int index = indexes[position];
+      copiedIndexes.set(index, copyCounts[position] == groupsAndCounts.getLowInt(index));
+    }
+    return copiedIndexes;
+  }
+
+  /** Reads one or two rows of each group's majorities. */
   private void clearMajoritiesWithWitness(BitSet unchecked) {
     int[] indexes = unchecked.stream().toArray();
     int[] witnessCounts =
         exchangeCounts(
-            readRows(RowSelection.WITNESSES, indexes, CopiedMajorities::addWitness),
+            readRows(selectGroups(RowSelection.WITNESSES, indexes), CopiedMajorities::addWitness),
             Arrays.stream(indexes).mapToLong(this::hashGroupOfMajority).toArray());
     for (int position = 0; position < indexes.length; position++) {
       unchecked.set(indexes[position], witnessCounts[position] == 0);
@@ -117,18 +182,19 @@ final class CopiedMajorities implements AutoCloseable {
     return hashGroup(context.findDeterminant(key), key);
   }
 
-  /** Returns the ids that {@code reader} finds in this worker's rows of any worker's majorities. */
-  private List<LongList> readRows(RowSelection selection, int[] majorityIndexes, RowReader reader) {
+  private List<GroupRows> selectGroups(RowSelection selection, int[] majorityIndexes) {
+    return selectGroups(selection, Lists.transform(Ints.asList(majorityIndexes), this::getGroup));
+  }
+
+  /** Returns this worker's rows of any worker's {@code keys}. */
+  private List<GroupRows> selectGroups(RowSelection selection, List<GroupKey> keys) {
     List<Integer> dependents =
         context.getTable().getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
-    List<GroupRows> localGroups =
-        context
-            .counter()
-            .findViolations(
-                dependents,
-                selection,
-                Lists.transform(Ints.asList(majorityIndexes), this::getGroup))
-            .localGroups();
+    return context.counter().findViolations(dependents, selection, keys).localGroups();
+  }
+
+  /** Returns the ids that {@code reader} finds in the rows of {@code localGroups}. */
+  private List<LongList> readRows(List<GroupRows> localGroups, RowReader reader) {
     return context
         .scheduler()
         .mapInParallel(
@@ -157,15 +223,21 @@ final class CopiedMajorities implements AutoCloseable {
     return ids;
   }
 
-  /** An excepted cell is in no majority. */
   private static void addWitness(GroupRows group, int row, RowHistory history, LongList ids) {
-    for (Rule rule : group.determinant().rules()) {
+    if (hasNoCopy(group.determinant(), history)) {
+      ids.add(hashGroup(group.determinant(), group.key()));
+    }
+  }
+
+  /** An excepted cell is in no majority, so its row is no witness either. */
+  private static boolean hasNoCopy(Determinant determinant, RowHistory history) {
+    for (Rule rule : determinant.rules()) {
       CellHistory cell = history.getCell(rule.dependent());
       if (RowTimeline.isCopy(cell) || cell.exception() != null) {
-        return;
+        return false;
       }
     }
-    ids.add(hashGroup(group.determinant(), group.key()));
+    return true;
   }
 
   private static long hashGroup(Determinant determinant, GroupKey key) {

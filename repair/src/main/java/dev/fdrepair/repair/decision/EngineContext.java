@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the phases of the engine share on one worker.
  *
+ * @param clusterVersion the version whose rounds the workers run
  * @param memory the account of everything that the engine releases when it returns
  * @param slabs holds the encoded messages of an iteration, on the heap or in the scratch space
  * @param memoryBudgetBytes the heap that the objects of one batch of rows may occupy
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 record EngineContext(
     RuleIndex rules,
     InferenceParameters parameters,
+    ClusterVersion clusterVersion,
     RewriteStates rewrites,
     GroupCounter counter,
     Exchange exchange,

@@ -2,10 +2,8 @@ package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -34,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetractionCheck implements AutoCloseable {
   /** Bounds the histories that are read for one reloaded row. */
-  private static final int MAX_COPY_RATIO = 16;
+  static final int MAX_COPY_RATIO = 16;
 
   /** With so many reloaded minority cells, no round tests whether any row waits here. */
   private static final int MIN_UNCOUNTED_CELL_COUNT = 100;
@@ -114,25 +112,22 @@ final class RetractionCheck implements AutoCloseable {
    */
   void checkAllMajorities(MinorityCells cells) {
     try (var candidates = new CopiedMajorities(context)) {
-      for (int entry = 0; entry < cells.getFirstEntry(cells.getRowCount()); entry++) {
-        addCandidates(cells.getGroup(entry), cells.getColumn(entry), candidates);
-      }
-      BitSet indexes = candidates.findCopiedIndexes(/* usesWitnesses= */ true);
+      BitSet indexes =
+          context.clusterVersion().probesWitnessesAtResolvers()
+              ? candidates.addAndTestUnwitnessedMajorities()
+              : testMajoritiesOfCells(cells, candidates);
       pool.reserveBytes(BYTES_PER_ID * indexes.cardinality());
       copiedIds = LongOpenHashSet.toSet(indexes.stream().mapToLong(candidates::getId));
     }
   }
 
-  /** A row without a vote yields only to the majority value, or to the other row of a pair. */
-  private void addCandidates(GroupRows group, int column, CopiedMajorities candidates) {
-    ColumnSummary counts = group.summary().decodeColumn(column);
-    for (ValueAggregate top : counts.topValues()) {
-      if (top.rowCount() <= MAX_COPY_RATIO * (counts.rowCount() - top.rowCount())
-          && (counts.rowCount() == 2 || counts.isMajorityValue(top.value()))) {
-        Rule rule = context.rules().getRule(group.determinant().index(), column);
-        candidates.addMajority(Majority.of(rule, group.key(), top.value(), top.rowCount()));
-      }
+  private BitSet testMajoritiesOfCells(MinorityCells cells, CopiedMajorities candidates) {
+    for (int entry = 0; entry < cells.getFirstEntry(cells.getRowCount()); entry++) {
+      GroupRows group = cells.getGroup(entry);
+      candidates.addMajorities(
+          group, context.rules().getRule(group.determinant().index(), cells.getColumn(entry)));
     }
+    return candidates.findCopiedIndexes(/* usesWitnesses= */ true);
   }
 
   /**

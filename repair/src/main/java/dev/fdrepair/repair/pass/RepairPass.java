@@ -209,7 +209,7 @@ public final class RepairPass {
   private DecisionEngine.Result repairViolations(Violations violations) {
     if (options.policy() == RepairPolicy.GUARDED) {
       context.phaseListener().accept(Phase.INFERENCE);
-      return DecisionEngine.repairTable(context, table, counter, options.parameters(), violations);
+      return DecisionEngine.repairTable(context, table, counter, options, violations);
     }
     if (!context.rules().referenceValues().isEmpty()) {
       throw new FdRepairException(

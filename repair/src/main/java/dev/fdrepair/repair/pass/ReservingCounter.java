@@ -9,11 +9,13 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.count.WitnessCriteria;
 import dev.fdrepair.repair.wire.Channel;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A counter that reserves the heap that the stages of the package {@code classes} build from its
@@ -64,6 +66,11 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
     Violations violations = delegate.findViolations(columns, selection, completeGroups);
     reserveViolations(violations);
     return violations;
+  }
+
+  @Override
+  public void findUnwitnessedGroups(WitnessCriteria criteria, Consumer<GroupKey> consumer) {
+    delegate.findUnwitnessedGroups(criteria, consumer);
   }
 
   @Override

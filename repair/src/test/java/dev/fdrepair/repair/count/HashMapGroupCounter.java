@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,11 @@ final class HashMapGroupCounter implements GroupCounter {
     }
     return new Violations(
         groupCounts, groups.stream().mapToLong(group -> group.rows().length).sum(), groups);
+  }
+
+  @Override
+  public void findUnwitnessedGroups(WitnessCriteria criteria, Consumer<GroupKey> consumer) {
+    throw new UnsupportedOperationException("HashMapGroupCounter reads no histories");
   }
 
   @Override

@@ -61,6 +61,16 @@ final class Resolver {
     return summary;
   }
 
+  /** Like {@link #summarizeGroup}, for a caller that visits each group once. */
+  ByteSlice summarizeGroupWithoutCache(int group) {
+    return summarizer.summarizeGroup(store, group);
+  }
+
+  /** Returns the first group from {@code start} on that may violate a rule, or -1. */
+  int findCandidateGroup(int start) {
+    return candidateGroups.nextSetBit(start);
+  }
+
   /**
    * Passes each of the groups {@code [start, end)} that may violate a rule to {@code search}, until
    * the round is full. Returns the group at which the next call must start.

@@ -119,6 +119,24 @@ final class RowLocator {
     distributeRows(key, summary, isSplit ? GroupRows.NO_WORKER : findMajorityWorker());
   }
 
+  /**
+   * Returns the rows at {@code address} that this worker finds without a message. The address must
+   * be its own, and no search may be running.
+   */
+  int[] listLocalRows(long address) {
+    var addresses = LongArrayList.of(address);
+    for (int i = 0; i < addresses.size(); i++) {
+      long next = addresses.getLong(i);
+      if (RowAddresses.getWorker(next) == context.getWorkerIndex()
+          && RowAddresses.getKind(next) != RowAddresses.Kind.VARIANT) {
+        resolveAddress(next, context.getWorkerIndex(), addresses);
+      }
+    }
+    int[] rows = localRows.toIntArray();
+    localRows.clear();
+    return rows;
+  }
+
   private void resolveAddresses(LongList addresses, int sender) {
     int receivedCount = addresses.size();
     for (int i = 0; i < addresses.size() && (!isSampling || localRows.isEmpty()); i++) {

@@ -56,7 +56,7 @@ final class ViolationSearch {
 
   /** Whether {@code group} needs {@link #examineGroup}, and not {@link #selectNamedGroup}. */
   boolean needsSummary(GroupStore store, int group) {
-    return selection == RowSelection.WITNESSES
+    return (selection == RowSelection.WITNESSES || selection == RowSelection.NAMED_VIOLATING_GROUPS)
         ? isComplete(store, group)
         : selection != RowSelection.NAMED_GROUPS;
   }
