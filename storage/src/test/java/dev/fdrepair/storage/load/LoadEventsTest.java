@@ -20,6 +20,7 @@ import dev.fdrepair.storage.merge.UnmergedLookup;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.undo.LoadStatus;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
+import dev.fdrepair.storage.undo.SupportQueries;
 import dev.fdrepair.storage.undo.UndoneLoad;
 import java.time.Duration;
 import java.util.BitSet;
@@ -295,11 +296,27 @@ class LoadEventsTest {
             true,
             List.of());
     LoadUndoWriter.Result result =
-        LoadUndoWriter.writePatch(
-            new UndoneLoad(fixture.store, request), hashes -> new long[hashes.length]);
+        LoadUndoWriter.writePatch(new UndoneLoad(fixture.store, request), new EmptyQueries());
     fixture.store.stagePatch(undoId, result.patch().fileName());
     fixture.commitOperation(undoId);
     return result;
+  }
+
+  private static final class EmptyQueries implements SupportQueries {
+    @Override
+    public long[] countSupport(long[] hashes) {
+      return new long[hashes.length];
+    }
+
+    @Override
+    public long[] countIndependentRows(long[] hashes) {
+      return new long[hashes.length];
+    }
+
+    @Override
+    public int getMaxDoubtfulHashCount() {
+      return 0;
+    }
   }
 
   private void loadLines(String... lines) {
