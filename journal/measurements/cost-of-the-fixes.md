@@ -11,3 +11,18 @@ The host was busy during the first pair: the guest's CPUs waited for 296 s and 2
 | The night | 5.07, 4.01, 3.96 | 4.54, 3.98, 4.03 |
 
 Every median lies within the range of 0.3.0. The storage benchmark's 4% for [event chains](../design/event-chains.md) do not show in the merge. The workload has no directive, no SQL and no undo, so it does not measure those fixes.
+
+## After the later fixes
+
+The same command with `--seed 81207`, on another idle guest of that kind. All checks passed in all six runs. The guest's CPUs waited for 84 s in the first run of 0.3.0, and for 5 to 36 s in the others.
+
+| | 0.3.0 (`a7471cfe`) | `3d878d91` | Ratio of the medians |
+|---|---|---|--:|
+| First pass, s | 10.15, 7.18, 6.87 | 7.53, 8.29, 7.44 | 1.05 |
+| Index build, s | 9.21, 6.08, 6.14 | 6.95, 7.29, 7.07 | 1.15 |
+| Merge of 30 feeds, s | 2.43, 2.55, 2.44 | 2.60, 2.61, 2.58 | 1.07 |
+| Nightly pass, s | 1.40, 1.36, 1.33 | 1.53, 1.44, 1.43 | 1.06 |
+| The night, s | 4.04, 4.11, 3.98 | 4.33, 4.27, 4.23 | 1.06 |
+| Write p99 in the merge, ms | 46, 42, 51 | 35, 37, 40 | 0.81 |
+
+So the fixes cost the merge and the nightly pass 6 to 7%, which is outside the range of 0.3.0. These runs do not say which fixes cost it.
