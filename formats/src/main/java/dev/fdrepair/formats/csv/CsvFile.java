@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
@@ -99,17 +100,24 @@ public final class CsvFile implements TableFile {
             format.dialect().delimiter(),
             Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()),
             header.line() - range.precedingLineCount());
+    var headerFields = new HeaderFields(header.isInFile() ? header.fields() : List.of());
+    PlainRowParser plainRows =
+        PlainRowParser.supportsFormat(format)
+            ? new PlainRowParser(
+                firstFieldIndex, columnNames.size(), format.dialect(), headerFields, quoteDetector)
+            : null;
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
             columnNames.size(),
             format.dialect(),
-            new HeaderFields(header.isInFile() ? header.fields() : List.of()),
+            headerFields,
             range.precedingLineCount(),
             quoteDetector);
     try (handler) {
       input.parseRecords(
           range,
+          plainRows == null ? UnaryOperator.identity() : plainRows::openStream,
           format.dialect(),
           MAX_FIELD_LENGTH,
           handler,
@@ -117,6 +125,9 @@ public final class CsvFile implements TableFile {
           _ -> {
             if (handler.getLine() > header.line() && !handler.isBlank() && !skipHeader(handler)) {
               emitRow(handler, sink, badRows);
+            }
+            if (plainRows != null && handler.getLine() >= header.line()) {
+              handler.addOmittedLines(plainRows.emitRows(handler.getLine(), sink));
             }
             return true;
           });

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -244,6 +245,7 @@ record CsvHeader(
     try {
       input.parseRecords(
           CsvRange.WHOLE_FILE,
+          UnaryOperator.identity(),
           input.options().createDialect(delimiter).withEscapeMark(false),
           MAX_SAMPLE_LENGTH,
           CsvRecordHandler.builder()

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -77,16 +78,19 @@ record CsvInput(
   /**
    * Parses the records of {@code range} for as long as {@code visitor} returns true. The parser
    * does not count skipped lines.
+   *
+   * @param filter can take lines out of the range's bytes
    */
   <T> void parseRecords(
       CsvRange range,
+      UnaryOperator<InputStream> filter,
       CsvDialect dialect,
       int maxFieldLength,
       CsvCallbackHandler<T> handler,
       @Nullable EscapedLines escapedLines,
       Predicate<T> visitor) {
     try (InputStream bytes = TextFiles.openStream(path)) {
-      BufferedReader text = decodeRange(bytes, range);
+      BufferedReader text = decodeRange(bytes, range, filter);
       CsvReader<T> reader =
           createParser(dialect.delimiter())
               .quoteCharacter(dialect.quote())
@@ -113,16 +117,19 @@ record CsvInput(
       return true;
     }
     try (InputStream bytes = TextFiles.openStream(path)) {
-      return CsvEscapeReader.endsLinesWithLineFeed(decodeRange(bytes, range), dialect);
+      return CsvEscapeReader.endsLinesWithLineFeed(
+          decodeRange(bytes, range, UnaryOperator.identity()), dialect);
     }
   }
 
-  private BufferedReader decodeRange(InputStream bytes, CsvRange range) throws IOException {
+  private BufferedReader decodeRange(
+      InputStream bytes, CsvRange range, UnaryOperator<InputStream> filter) throws IOException {
     bytes.skipNBytes(range.start());
     var text =
         new BufferedReader(
             new InputStreamReader(
-                ByteStreams.limit(bytes, range.end() - range.start()), encoding.newDecoder()));
+                filter.apply(ByteStreams.limit(bytes, range.end() - range.start())),
+                encoding.newDecoder()));
     if (range.start() == 0) {
       skipByteOrderMark(text);
       int remainingLineCount = getSkippedLineCount();

@@ -41,6 +41,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
   private final List<Value> extraCells = new ArrayList<>();
+  private long omittedLineCount;
   private int quotedFieldCount;
   private boolean isLastFieldQuoted;
   private boolean hasByteOrderMark;
@@ -70,8 +71,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
 
   /** Returns the line of the file on which the record starts. */
   long getLine() {
-    long line = getStartingLineNumber();
+    long line = getStartingLineNumber() + omittedLineCount;
     return precedingLineCount + (escapedLines == null ? line : escapedLines.toOriginalLine(line));
+  }
+
+  /** Counts lines before the next record that the parser has not read. */
+  void addOmittedLines(int lineCount) {
+    omittedLineCount += lineCount;
   }
 
   /** Returns null unless the dialect has an escape character. */
@@ -181,7 +187,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   @Override
   protected RowBuilder buildRecord() {
     if (quoteDetector != null) {
-      quoteDetector.endRecord(getStartingLineNumber());
+      quoteDetector.endRecord(getStartingLineNumber() + omittedLineCount);
     }
     return row;
   }
