@@ -10,7 +10,7 @@ The rows of the promoted shard were only on the two lost disks, so the transacti
 any replica is down. It cannot be removed either: its other parts were acknowledged, they are on intact shards, and later writes may depend on them, so that would widen the loss to shards that lost
 nothing. A commit that waits for all three replicas would prevent the case, but stop all transactions whenever one node is down.
 
-Naming such transactions is possible only up to a bound, and [was not built](../design/recovery-reconciliation.md#what-stays-open).
+The command [names such transactions](recovery-names-no-partial-transaction.md), up to a bound.
 
 ## A purged row returns
 

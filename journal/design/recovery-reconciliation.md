@@ -51,6 +51,5 @@ The scenario has no concurrent writers, which `PermanentLossTest` has, and no tr
 
 ## What stays open
 
-- **Partial transactions are not named.** A commit record is deleted once all shards have applied it, and the survivor has never seen the transaction, so no one knows it.
-  Naming them needs a record of every commit for as long as any replica may be down, which is unbounded in a cluster of three. The command says that they may be partial.
+- A partial transaction can only [be named](../bugs/recovery-names-no-partial-transaction.md).
 - [Three more cases](../bugs/recovery-open-cases.md) leave no evidence on any survivor.

@@ -1,14 +1,18 @@
 package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.cli.result.PartialTransactionView;
 import dev.fdrepair.cli.result.RecoveryView;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.recovery.GroupRecovery;
+import dev.fdrepair.client.recovery.PartialTransactionFinder;
 import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.recovery.RecoveryPlan;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +33,7 @@ abstract class RecoveryCommand extends ClientCommand {
   final int runCommand(FdRepairClient client) {
     RecoveryClient recovery = client.getRecoveryClient();
     RecoveryPlan plan = createPlan(recovery);
+    PartialTransactionFinder transactions = recovery.readTransactions(plan);
     boolean isExecuted = !plan.isControllerLost() && (acceptsDataLoss || !plan.mayLoseData());
     List<Integer> leaderlessGroups =
         isExecuted
@@ -38,8 +43,21 @@ abstract class RecoveryCommand extends ClientCommand {
         leaderlessGroups.isEmpty() ? recovery.listUnrecoveredTables() : List.of();
     List<String> adoptedTables =
         leaderlessGroups.isEmpty() ? recovery.listAdoptedTables() : List.of();
+    Map<Long, String> namesByTableId = new HashMap<>();
+    if (leaderlessGroups.isEmpty()) {
+      client
+          .getAdminClient()
+          .listTables()
+          .forEach(table -> namesByTableId.put(table.getTableId(), table.getName()));
+    }
     var view =
-        new RecoveryView(plan, isExecuted, leaderlessGroups, unrecoveredTables, adoptedTables);
+        new RecoveryView(
+            plan,
+            isExecuted,
+            leaderlessGroups,
+            unrecoveredTables,
+            adoptedTables,
+            new PartialTransactionView(transactions.listTransactions(), namesByTableId));
     terminal.printResult(view.toJson(), view.toText());
     if (!isExecuted) {
       return ExitCodes.BAD_INPUT;

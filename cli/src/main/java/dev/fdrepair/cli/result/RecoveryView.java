@@ -21,7 +21,8 @@ public record RecoveryView(
     boolean isExecuted,
     List<Integer> leaderlessGroups,
     List<String> unrecoveredTables,
-    List<String> adoptedTables) {
+    List<String> adoptedTables,
+    PartialTransactionView transactions) {
   public record ReplicaJson(int node, int term, long position) {}
 
   /** {@code shard} is -1 for the controller. */
@@ -39,7 +40,9 @@ public record RecoveryView(
       boolean executed,
       List<Integer> leaderlessShards,
       List<String> unrecoveredTables,
-      List<String> adoptedTables) {}
+      List<String> adoptedTables,
+      List<PartialTransactionView.TransactionJson> partialTransactions,
+      boolean partialTransactionsComplete) {}
 
   public RecoveryJson toJson() {
     return new RecoveryJson(
@@ -57,7 +60,9 @@ public record RecoveryView(
         isExecuted,
         leaderlessGroups,
         unrecoveredTables,
-        adoptedTables);
+        adoptedTables,
+        transactions.toJson(),
+        transactions.partial().isComplete());
   }
 
   public String toText() {
@@ -77,7 +82,9 @@ public record RecoveryView(
               .collect(Collectors.joining(", ")),
           describeOutcome(group));
     }
-    return (affectedGroups.isEmpty() ? "" : table + "\n") + describeResult();
+    return (affectedGroups.isEmpty() ? "" : table + "\n")
+        + describeResult()
+        + transactions.toText();
   }
 
   private String describeResult() {

@@ -91,6 +91,11 @@ public final class RecoveryClient {
         Sets.difference(Set.copyOf(shardMap.listNodes()), logsByNode.keySet()));
   }
 
+  /** Call this before {@link #executePlan}, and ask the result afterwards. It changes nothing. */
+  public PartialTransactionFinder readTransactions(RecoveryPlan plan) {
+    return new PartialTransactionFinder(scheduler, transport, plan);
+  }
+
   /**
    * Carries out {@code plan}, even if it may lose data, and waits up to {@code timeout} for the
    * leaders. Returns the groups that still have none.

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.filter.ColumnIndexes;
+import dev.fdrepair.client.recovery.PartialTransactionFinder;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -31,6 +32,7 @@ import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -67,6 +69,13 @@ final class RowService {
                 .apply(request.getShard())
                 .abortParts(request.getCommitId())
                 .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        PartialTransactionFinder.LIST_RECENT_PARTS,
+        request ->
+            CompletableFuture.completedFuture(
+                replicas
+                    .apply(request.getShard())
+                    .listRecentParts(Set.copyOf(request.getPeerShardsList()))));
     dispatcher.register(
         TransactionFinisher.APPEND_STEP,
         request ->

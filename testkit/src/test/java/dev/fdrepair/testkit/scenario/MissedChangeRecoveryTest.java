@@ -8,6 +8,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.recovery.PartialTransactionFinder;
+import dev.fdrepair.client.recovery.PartialTransactions;
 import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.recovery.RecoveryPlan;
 import dev.fdrepair.client.table.Filter;
@@ -33,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,7 @@ class MissedChangeRecoveryTest {
   private final List<Integer> members =
       fixture.cluster.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP);
   private final int survivor = members.getLast();
+  private PartialTransactions partialTransactions;
 
   @BeforeEach
   void loadTable() {
@@ -343,7 +347,7 @@ class MissedChangeRecoveryTest {
     assertThat(fixture.client.getRecoveryClient().planForSilentNodes().lostNodes()).isEmpty();
   }
 
-  /** No survivor knows of a transaction that the promoted shard has missed. */
+  /** No survivor has the rows that the promoted shard has missed. */
   @Test
   void transactionIsWholeOrAbsent() {
     Table table = fixture.client.openTable(TABLE);
@@ -361,6 +365,35 @@ class MissedChangeRecoveryTest {
     ExpectedFailure.expectFailure(
         "changed rows",
         () -> assertThat(changedCount).as("changed rows").isIn(0L, (long) ROW_COUNT));
+  }
+
+  @Test
+  void recoveryNamesExactlyThePartialTransactions() {
+    Table table = fixture.client.openTable(TABLE);
+    IntStream.range(0, 20).forEach(pair -> writePair(table, "before", pair));
+
+    recoverShards(() -> IntStream.range(0, 20).forEach(pair -> writePair(table, "missed", pair)));
+
+    List<String> survivingKeys =
+        IntStream.range(0, 20)
+            .mapToObj(pair -> findRows(table, "missed" + pair))
+            .filter(rows -> rows.size() == 1)
+            .map(rows -> rows.getFirst().getText("id"))
+            .toList();
+    assertThat(survivingKeys).isNotEmpty();
+    assertThat(partialTransactions.isComplete()).isTrue();
+    assertThat(partialTransactions.transactions())
+        .map(transaction -> transaction.parts().getFirst().firstKey().getFirst())
+        .containsExactlyElementsOf(survivingKeys);
+  }
+
+  private static void writePair(Table table, String prefix, int pair) {
+    var _ =
+        table.writeAll(
+            Stream.of("a", "b")
+                .<Mutation>map(
+                    row -> Mutation.put(Key.of(prefix + pair + row)).set("city", prefix + pair))
+                .toList());
   }
 
   private static List<Row> findRows(Table table, String city) {
@@ -401,8 +434,10 @@ class MissedChangeRecoveryTest {
     RecoveryClient recovery = fixture.client.getRecoveryClient();
     RecoveryPlan plan = recovery.planForSilentNodes();
     assertThat(plan.mayLoseData()).isTrue();
+    PartialTransactionFinder finder = recovery.readTransactions(plan);
     assertThat(recovery.executePlan(plan, TIMEOUT)).isEmpty();
     assertThat(recovery.listUnrecoveredTables()).isEmpty();
+    partialTransactions = finder.listTransactions();
     return plan;
   }
 }

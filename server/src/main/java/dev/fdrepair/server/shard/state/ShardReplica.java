@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.recovery.proto.RecentParts;
 import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.PositionRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -148,6 +150,13 @@ public final class ShardReplica {
 
   ShardTransactions getTransactions() {
     return stateMachine.getState().getTransactions();
+  }
+
+  /** Returns what this replica has applied, which needs no leader. */
+  public RecentParts listRecentParts(Set<Integer> peerShards) {
+    return getTransactions()
+        .getRecentParts()
+        .toMessage(peer -> peerShards.isEmpty() || peerShards.contains(peer));
   }
 
   Announcements getAnnouncements() {

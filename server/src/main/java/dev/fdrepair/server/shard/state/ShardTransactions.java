@@ -47,6 +47,7 @@ final class ShardTransactions {
   private final Map<TransactionKey, CommitRecord> commitRecords = new LinkedHashMap<>();
   private final Map<Long, Long> appliedPositionsByTableId = new ConcurrentSkipListMap<>();
   private final Map<Long, NavigableMap<Long, Part>> partsByTableIdAndSequence = new HashMap<>();
+  private final RecentPartLog recentParts;
   private long nextSequence;
   private long preparedBytes;
   private long heapBytes;
@@ -79,11 +80,16 @@ final class ShardTransactions {
 
   /** {@code schemas} returns the schema of a table id. */
   ShardTransactions(StoredTransactions stored, LongFunction<Schema> schemas) {
+    recentParts = new RecentPartLog(stored.getRecentParts());
     for (PreparedPart part : stored.getPreparedPartsList()) {
       addPart(part, schemas.apply(part.getCommand().getRequest().getTableId()));
     }
     stored.getCommitRecordsList().forEach(this::addCommitRecord);
     appliedPositionsByTableId.putAll(stored.getAppliedPositionsMap());
+  }
+
+  RecentPartLog getRecentParts() {
+    return recentParts;
   }
 
   boolean isEmpty() {
@@ -251,6 +257,7 @@ final class ShardTransactions {
         .addAllPreparedParts(Lists.transform(listParts(), Part::stored))
         .addAllCommitRecords(commitRecords.values())
         .putAllAppliedPositions(appliedPositionsByTableId)
+        .setRecentParts(recentParts.toMessage(_ -> true))
         .build();
   }
 

@@ -179,6 +179,9 @@ record WriteExecutor(
     countWrite(table, request, response, commandVersion);
     if (request.hasCommit() && isApplied) {
       transactions.recordAppliedPart(request.getTableId(), position);
+      transactions
+          .getRecentParts()
+          .addPart(request, table.getSchema().keyColumns().size(), command.getTimeMillis());
       transactions.addCommitRecord(
           CommitRecord.newBuilder()
               .setCommitId(request.getId())
@@ -196,6 +199,9 @@ record WriteExecutor(
     AtomicWrite.applyPreparedPart(table, part.stored(), commitTime, position, commandVersion);
     countWrite(table, part.getRequest(), part.stored().getResponse(), commandVersion);
     transactions.recordAppliedPart(tableId, position);
+    transactions
+        .getRecentParts()
+        .addPart(part.getRequest(), table.getSchema().keyColumns().size(), commitTime);
   }
 
   /**
