@@ -4,7 +4,6 @@ import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
 import static dev.fdrepair.repair.CustomerTable.NULL;
 import static dev.fdrepair.repair.CustomerTable.getCell;
 import static dev.fdrepair.repair.CustomerTable.with;
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -13,6 +12,7 @@ import dev.fdrepair.core.table.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests which values {@code prefer latest} and {@code trust} select, and which they must not. */
 class SelectedValueTest {
+  private static final String CUSTOMER_RULE =
+      "customer -> first, last, birth, email, phone, street, zip";
   private static final String LATEST = "prefer latest day for email, phone, street, zip, birth";
   private static final String TRUST = "trust feed = 'HQ' weight 3";
   private static final String OLD_DAY = "2026-03-01";
@@ -30,13 +32,14 @@ class SelectedValueTest {
 
   @ParameterizedTest
   @CsvSource({
-    "street, 17 Garcordal Ave, 17 Garcondal Ave",
+    "street, 17 Garcordal Ave, 17 Garcqrdal Ave",
+    "street, 17 Garcordal Ave, 17 Garcordal Avr",
     "street, 17 Garcordal Ave, 17 GARCORDAL AVE",
     "street, 17 Garcordal Ave, 17 Garcor",
     "email, ann.lee7@example.com, ann.lee7@examgle.com",
-    "phone, 617-555-0142, 617-555-0742",
+    "phone, 617-555-0142, 617-555-142",
     "phone, 617-555-0142, 6175550142",
-    "zip, 07940, 07960"
+    "zip, 42761, 42769"
   })
   void newestDamagedCopyLosesAndReachesTheReview(String column, String original, String copy) {
     for (boolean hasHistory : new boolean[] {false, true}) {
@@ -71,10 +74,37 @@ class SelectedValueTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "street, 12 Oak St, 12 Oak Ct",
+    "street, 12 4th St, 12 5th St",
+    "street, 12 Hill Rd, 12 Mill Rd",
+    "street, 17 Garcordal Ave, 17 Garcondal Ave",
+    "email, ann.lee7@example.com, ann.lee8@example.com",
+    "phone, 617-555-0142, 617-555-0742",
+    "phone, 617-555-014, 617-555-0142",
+    "zip, 07940, 07960"
+  })
+  void selectedValueThatMayBeAChangeOrATypoWinsAndReachesTheReview(
+      String column, String original, String revision) {
+    for (String directive : List.of(LATEST, TRUST)) {
+      createTable(directive);
+      Map<String, String> record = with(drawOldCustomer(), column, original);
+      List<Integer> rows = customers.addRows(2, record);
+      customers.table.runPass();
+      customers.writeCells(
+          CellOrigin.LOAD, rows.getLast(), column, revision, "day", NEWEST_DAY, "feed", "HQ");
+
+      assertThat(customers.table.runPass()).singleElement().matches(SelectedValueTest::needsReview);
+      assertRecord(rows, with(record, column, revision));
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"EDIT, 1", "LOAD, 2"})
   void similarValueWinsIfAClientOrASecondRowConfirmsIt(CellOrigin origin, int writeCount) {
     createTable(LATEST);
     Map<String, String> record = with(drawOldCustomer(), "phone", "617-555-0142");
+    customers.addRows(2, customers.drawCustomer(record));
     List<Integer> rows = customers.addRows(5, record);
     customers.table.runPass();
     for (int row : rows.subList(0, writeCount)) {
@@ -110,7 +140,7 @@ class SelectedValueTest {
     customers.table.runPass();
     customers.writeCells(CellOrigin.LOAD, rows.get(0), "street", "9 Cove St", "day", "2026-12-30");
     customers.writeCells(CellOrigin.LOAD, rows.get(1), "street", "9 Cove St", "day", "2026-12-30");
-    customers.writeCells(CellOrigin.LOAD, rows.get(2), "street", "9 Cpve St", "day", NEWEST_DAY);
+    customers.writeCells(CellOrigin.LOAD, rows.get(2), "street", "9 Cove Sr", "day", NEWEST_DAY);
 
     customers.table.runPass();
 
@@ -304,6 +334,7 @@ class SelectedValueTest {
     createTable(LATEST);
     customers.table.setRules(
         "customer -> first, last, birth, email, phone", "phone -> street, zip", LATEST);
+    customers.addRows(8, with(drawOldCustomer(), "street", "12 Maple Dr"));
     Map<String, String> record = with(drawOldCustomer(), "street", "6081 Maple Dr");
     List<Integer> rows = customers.addRows(4, record);
     customers.table.runPass();
@@ -337,43 +368,152 @@ class SelectedValueTest {
         .allMatch(row -> row.contains("46550 Town1850 S2"));
   }
 
+  /** A wrong surname in the trusted row has the same rows and history as a married name. */
   @Test
-  void trustedSurnameLosesToTheOneInTheEmail() {
+  void trustedSurnameWinsBesideTheFormerEmailAndReachesTheReview() {
     createTable(TRUST);
+    IntStream.range(0, 12)
+        .forEach(_ -> customers.addRows(4, with(drawOldCustomer(), "last", "Jones")));
     Map<String, String> record =
         with(drawOldCustomer(), "last", "Harcor", "email", "ann.harcor7@example.com");
-    int row = customers.addRows(2, record).getFirst();
-    customers.addRows(1, with(record, "feed", "HQ", "last", "Dalwinley"));
+    List<Integer> rows = customers.addRows(2, record);
+    customers.addRows(1, with(record, "feed", "HQ", "last", "Jones"));
 
-    customers.table.runPass();
-
-    expectFailure(
-        "Dalwinley", () -> assertThat(customers.table.getCell(row, "last")).isEqualTo("Harcor"));
+    assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+    assertRecord(rows, with(record, "last", "Jones"));
   }
 
   @ParameterizedTest
-  @CsvSource({"12 Oak St, 12 Oak Ct", "12 4th St, 12 5th St"})
-  void newestMoveToASimilarStreetWins(String original, String revision) {
-    createTable(LATEST);
-    Map<String, String> record = with(drawOldCustomer(), "street", original);
-    List<Integer> rows = addRowsWithNewest(2, record, true, "street", revision);
+  @ValueSource(strings = {LATEST, TRUST})
+  void customerMayTakeTheEmailOfASpouse(String directive) {
+    createTable(directive);
+    Map<String, String> record = drawOldCustomer();
+    Map<String, String> spouse = with(customers.drawCustomer(record), "last", "Winthrop");
+    List<Integer> rows = customers.addRows(2, record);
+    List<Integer> spouseRows = customers.addRows(2, spouse);
+    customers.table.runPass();
+    String email = getCell(spouse, "email");
+    customers.writeCells(
+        CellOrigin.LOAD, rows.getLast(), "email", email, "day", NEWEST_DAY, "feed", "HQ");
+
+    assertThat(customers.table.runPass()).singleElement().matches(SelectedValueTest::needsReview);
+    assertRecord(rows, with(record, "email", email));
+    assertRecord(spouseRows, spouse);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LATEST, LATEST + ", city", TRUST})
+  void moveWithAStaleCityKeepsItsZip(String directive) {
+    for (boolean hasHistory : new boolean[] {false, true}) {
+      createTable(directive);
+      Map<String, String> neighbor = with(drawOldCustomer(), "zip", "93527", "city", "Newport");
+      IntStream.range(0, 10)
+          .forEach(_ ->
+              customers.addRows(3, with(drawOldCustomer(), "zip", "93527", "city", "Newport")));
+      List<Integer> neighborRows = customers.addRows(2, neighbor);
+      Map<String, String> record = drawOldCustomer();
+      Map<String, String> moved = with(record, "street", "9 Cove St", "zip", "93527");
+      List<Integer> rows = customers.addRows(1, record);
+      rows.addAll(
+          customers.addRows(1, with(hasHistory ? record : moved, "feed", "HQ", "day", NEWEST_DAY)));
+      if (hasHistory) {
+        customers.table.runPass();
+        writeRecord(rows.getLast(), moved);
+      }
+
+      customers.table.runPass();
+
+      assertRecord(rows, with(moved, "city", "Newport"));
+      assertRecord(neighborRows, neighbor);
+    }
+  }
+
+  @Test
+  void trustedMoveToASimilarZipThatNoRowHasKeepsZipAndCity() {
+    createTable(TRUST);
+    customers.table.setRules(CUSTOMER_RULE, "zip -> city", TRUST);
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = customers.addRows(1, record);
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ")));
+    customers.table.runPass();
+    String zip = getCell(record, "zip").substring(0, 4) + '7';
+    record = with(record, "street", "9 Cove St", "zip", zip, "city", "Newport");
+    writeRecord(rows.getLast(), record);
 
     customers.table.runPass();
 
-    expectFailure(original, () -> assertRecord(rows, with(record, "street", revision)));
+    assertRecord(rows, record);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "true, 2"})
+  void newRelativeMayReportAMove(boolean hasHistory, int rowCount) {
+    createTable(LATEST);
+    Map<String, String> member = drawOldCustomer();
+    List<Integer> rows = customers.addRows(3, member);
+    if (hasHistory) {
+      customers.table.runPass();
+    }
+    String[] address = {"street", "9 Cove St", "zip", "93527", "city", "Newport"};
+    Map<String, String> relative = with(customers.drawCustomer(member), address);
+    List<Integer> relativeRows = customers.addRows(rowCount, with(relative, "day", NEWEST_DAY));
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(member, address));
+    assertRecord(relativeRows, relative);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prefer latest day for street, zip", "trust day = '2027-01-02' weight 9"})
+  void newOrderWithANewAddressKeepsItsCustomer(String directive) {
+    var table =
+        new VersionedTable(
+            "order total customer street zip day",
+            "order -> customer, total",
+            "customer -> street, zip",
+            directive);
+    table.addRows(
+        1200,
+        row ->
+            "O%d %d C%d Road%d %d 2026-03-01"
+                .formatted(row, 37 * row, row / 3, row / 3 * 7919, 10_000 + row / 12 * 731));
+    table.runPass();
+    table.insertRow("O1200 15 C0 Cove 93527 2027-01-02");
+
+    table.runPass();
+
+    assertThat(List.of(table.getRow(0), table.getRow(1200)))
+        .allMatch(row -> row.contains(" C0 Cove 93527 "));
   }
 
   @Test
   void wrongPhoneInTheFirstLoadMovesNoHousehold() {
     createTable(LATEST);
     Map<String, String> owner = drawOldCustomer();
-    List<Integer> rows = customers.addRows(3, owner);
+    List<Integer> ownerRows = customers.addRows(3, owner);
     Map<String, String> stranger = with(drawOldCustomer(), "street", "9 Cove St");
-    customers.addRows(1, with(stranger, "phone", getCell(owner, "phone"), "day", NEWEST_DAY));
+    List<Integer> rows =
+        customers.addRows(1, with(stranger, "phone", getCell(owner, "phone"), "day", NEWEST_DAY));
 
     customers.table.runPass();
 
-    expectFailure("9 Cove St", () -> assertRecord(rows, owner));
+    assertRecord(ownerRows, owner);
+    assertRecord(rows, with(stranger, "phone", NULL));
+  }
+
+  /** A stranger with a wrong phone has the same rows as a member who has missed a move. */
+  @Test
+  void onlyRowWithAnOlderAddressFollowsItsPhoneAndReachesTheReview() {
+    createTable(LATEST);
+    Map<String, String> household = with(customers.drawHousehold(), "day", NEWEST_DAY);
+    customers.addRows(3, customers.drawCustomer(household));
+    Map<String, String> member = with(customers.drawCustomer(household), "last", "Winthrop");
+    String[] address = {"street", "9 Cove St", "zip", "93527", "city", "Newport", "day", OLD_DAY};
+    List<Integer> rows = customers.addRows(1, with(member, address));
+
+    assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+    assertRecord(rows, member);
   }
 
   @Test
@@ -425,18 +565,6 @@ class SelectedValueTest {
 
     customers.table.runPass();
 
-    assertRecord(rows, record);
-  }
-
-  @Test
-  void trustedFirstNameLosesToTheOneInTheEmail() {
-    createTable(TRUST);
-    Map<String, String> record =
-        with(drawOldCustomer(), "first", "Karen", "email", "karen.lee7@example.com");
-    List<Integer> rows = customers.addRows(2, record);
-    rows.addAll(customers.addRows(1, with(record, "feed", "HQ", "first", "Priya")));
-
-    assertThat(customers.table.runPass()).singleElement().matches(SelectedValueTest::needsReview);
     assertRecord(rows, record);
   }
 
@@ -497,14 +625,48 @@ class SelectedValueTest {
         .containsOnly(getCell(record, "street"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"street, Keine Angabe", "city, Keine Angabe", "city, Onbekend"})
+  void newestTextThatMayBeAMarkerReachesTheReview(String column, String text) {
+    createTable("");
+    customers.table.setRules("customer -> street, city", "prefer latest day for street, city");
+    addRowsWithNewest(3, drawOldCustomer(), true, column, text);
+
+    assertThat(customers.table.runPass()).isNotEmpty().allMatch(SelectedValueTest::needsReview);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NULL, "N/A"})
+  void missingSurnameDoesNotWinWithANewEmail(String missing) {
+    createTable("prefer latest day for last, email");
+    Map<String, String> record = with(drawOldCustomer(), "email", "ann.lee7@example.com");
+    List<Integer> rows = addRowsWithNewest(3, record, true, "email", "jo.kim12@example.com");
+    customers.writeCells(CellOrigin.LOAD, rows.getLast(), "last", missing);
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, "email", "jo.kim12@example.com"));
+  }
+
+  @Test
+  void wrongZipInTheNewestRowOfAMoveLoses() {
+    createTable(LATEST);
+    customers.addRows(30, with(drawOldCustomer(), "zip", "80110", "city", "Oldham"));
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = customers.addRows(3, record);
+    customers.table.runPass();
+    String[] address = {"street", "9 Cove St", "zip", "93527", "city", "Newport"};
+    rows.subList(0, 2).forEach(row -> customers.writeCells(CellOrigin.LOAD, row, address));
+    writeRecord(rows.getLast(), with(with(record, address), "zip", "80110"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, address));
+  }
+
   private void createTable(String directive) {
     customers =
-        new CustomerTable(
-            0,
-            "customer -> first, last, birth, email, phone, street, zip",
-            "phone -> street, zip",
-            "zip -> city",
-            directive);
+        new CustomerTable(0, CUSTOMER_RULE, "phone -> street, zip", "zip -> city", directive);
     customers.addHouseholds(300, 0);
   }
 

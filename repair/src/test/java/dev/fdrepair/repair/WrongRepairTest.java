@@ -4,7 +4,6 @@ import static dev.fdrepair.repair.CustomerTable.NEWEST_DAY;
 import static dev.fdrepair.repair.CustomerTable.NULL;
 import static dev.fdrepair.repair.CustomerTable.getCell;
 import static dev.fdrepair.repair.CustomerTable.with;
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -13,6 +12,7 @@ import dev.fdrepair.repair.pass.RepairPass;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,7 +225,7 @@ class WrongRepairTest {
 
   @Test
   void manyMovesToOneSimilarZipKeepIt() {
-    expectFailure("to contain", () -> assertMovesAreWhole(0));
+    assertMovesAreWhole(0);
   }
 
   /** Moves three of five rows of 24 customers, whose old zips are {@code zipDistance} apart. */
@@ -255,6 +255,43 @@ class WrongRepairTest {
     assertThat(addressesByRow)
         .allSatisfy((row, addresses) ->
             assertThat(addresses).contains(customers.getCells(row, List.of("street", "zip"))));
+  }
+
+  @Test
+  void editedMoveToASimilarZipThatNoRowHasKeepsIt() {
+    CustomerTable customers = createTable("", "");
+    Map<String, String> record = customers.drawCustomer();
+    String zip = getCell(record, "zip").substring(0, 4) + '7';
+    List<Integer> rows = customers.addRows(2, record);
+    customers.table.runPass();
+    customers.writeCells(CellOrigin.EDIT, rows.getFirst(), "street", "9 Cove St", "zip", zip);
+
+    customers.table.runPass();
+
+    assertThat(customers.getCells(rows.getLast(), List.of("street", "zip")))
+        .containsExactly("9 Cove St", zip);
+  }
+
+  @Test
+  void tieGoesToTheSurnameWithinAnEmail() {
+    CustomerTable customers = createTable("", "");
+    Map<Integer, String> expectedByRow = new HashMap<>();
+    for (int index = 0; index < 12; index++) {
+      Map<String, String> record = with(customers.drawCustomer(), "feed", "north");
+      String last = getCell(record, "last");
+      record =
+          with(
+              record, "email", "j%s%d@example.com".formatted(last.toLowerCase(Locale.ROOT), index));
+      customers.addRows(1, record);
+      String other = getCell(customers.drawCustomer(), "last");
+      expectedByRow.put(customers.addRows(1, with(record, "last", other)).getFirst(), last);
+    }
+
+    customers.table.runPass();
+
+    assertThat(expectedByRow)
+        .allSatisfy((row, expected) ->
+            assertThat(customers.table.getCell(row, "last")).isEqualTo(expected));
   }
 
   @Test

@@ -8,12 +8,14 @@ import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.ValueDomain;
 
 /**
  * Estimates how probably the values that a repair overwrites were right. The cost gaps assume that
@@ -95,6 +97,9 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     if (row.isRejected(column) && !NullMarkers.isAbsent(rules.getTable(), column, oldValue)) {
       return 1;
     }
+    if (overrulesTrust(repair)) {
+      return 1;
+    }
     boolean isTrusted = repair.getNewSupport().isMoreTrustedThan(repair.support());
     if (!(isTrusted || rules.prefersNewest(column))
         || oldValue == null
@@ -118,11 +123,55 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     // One row is one observation, however much it is trusted.
     boolean isSingleTrustedRow =
         isTrusted && repair.getNewSupport().rowCount() == 1 && !rules.prefersNewest(column);
-    return isSelected
-            && newValue != null
-            && (isSingleTrustedRow || mayBeDamagedCopy(column, newValue, oldValue))
-        ? MIN_SELECTED_VARIANT_ERROR_ODDS
-        : 0;
+    if (!isSelected || newValue == null) {
+      return 0;
+    }
+    if (isSingleTrustedRow
+        || mayBeDamagedCopy(column, newValue, oldValue)
+        || mayBeMarker(column, newValue)
+        || mayBeOtherEntitysValue(row, repair)) {
+      return MIN_SELECTED_VARIANT_ERROR_ODDS;
+    }
+    return repair.getNewSupport().rowCount() == 1 ? MIN_SPREAD_EDIT_ERROR_ODDS : 0;
+  }
+
+  /** Whether a real value loses a vote that its weight alone would have won. */
+  private boolean overrulesTrust(CellRepair repair) {
+    Violation violation = repair.conflict().violation();
+    return repair.support().isMoreTrustedThan(repair.getNewSupport())
+        && repair.reason() == RewriteReason.VOTE
+        && violation != null
+        && !violation.isPrescribed()
+        && !repair.isStale()
+        && !rules.prefersNewest(repair.column())
+        && !NullMarkers.isMissingValue(rules.getTable(), repair.column(), repair.oldValue());
+  }
+
+  /** Only a dictionary tells a marker from a rare text among numbers, streets or categories. */
+  private boolean mayBeMarker(int column, Value value) {
+    ValueModel values = costs.getErrorModel().getValueModel(column);
+    ValueDomain domain = values.getDomain();
+    return !values.isEstablished(value)
+        && (domain.lacksUsualDigit(value)
+            || domain.lacksNumber(value)
+            || (domain.isFreeText()
+                && (domain.hasFrequentValues() || !values.hasSharedShape(value))));
+  }
+
+  /**
+   * Whether one row has brought a value that other keys have, or one row's changeable key, such as
+   * a phone, joins two entities that no pass has seen together.
+   */
+  private boolean mayBeOtherEntitysValue(ViolatingRow row, CellRepair repair) {
+    Support own = repair.support();
+    Support selected = repair.getNewSupport();
+    int key = rules.getKeyColumns(repair.conflict().group().getDeterminant())[0];
+    return (selected.rowCount() == 1 && selected.sharingEvidence() > 0)
+        || (rules.prefersLatest(key)
+            && own.entityMask() != 0
+            && (own.entityMask() & selected.entityMask()) == 0
+            && Math.min(own.rowCount(), selected.rowCount()) == 1
+            && row.getTimeline().getHistory(key).isNew());
   }
 
   /** A possible typo that wins together with another cell of its write may still be a typo. */
@@ -143,7 +192,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   private boolean mayBeDamagedCopy(int column, Value value, Value original) {
     ValueModel values = costs.getErrorModel().getValueModel(column);
     return values.isMalformed(value)
-        || (values.getDomain().isFreeText()
+        || ((values.getDomain().isFreeText() || rules.getDeterminantsWithInput(column).length > 0)
             && ValueSimilarity.isOneKeystrokeApart(value, original)
             && !values.isEstablished(value))
         || costs.getErrorModel().getLossyCopies().isCopyOfOlderValue(column, value, original)

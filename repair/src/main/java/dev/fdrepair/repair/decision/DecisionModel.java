@@ -23,6 +23,6 @@ record DecisionModel(
         new CostFunction(rules, errors, losses),
         new DecisionWriter(rules, context.rewrites(), losses, sample, errors.getSources()),
         new SharingCosts(rules, sample),
-        new MisplacedRows(rules, sample));
+        new MisplacedRows(rules, errors));
   }
 }

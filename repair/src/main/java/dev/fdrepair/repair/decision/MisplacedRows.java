@@ -12,7 +12,7 @@ import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
-import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,19 +25,16 @@ import org.jspecify.annotations.Nullable;
  * selected. Thread-safe once {@link #setChangeCounts} has returned.
  */
 final class MisplacedRows {
-  /** In a group of more entities, such as a department, a new one often reports a change first. */
-  private static final int MAX_HOUSEHOLD_ENTITY_COUNT = 6;
-
   private static final int MAX_HOUSEHOLD_ROW_COUNT = 24;
 
   private final RuleIndex rules;
-  private final TableSample sample;
+  private final ErrorModel errors;
 
   /** The key columns whose changes mostly come with the dependents of the new key. */
   private final BitSet maintainedKeys = new BitSet();
 
-  MisplacedRows(RuleIndex rules, TableSample sample) {
-    this.sample = sample;
+  MisplacedRows(RuleIndex rules, ErrorModel errors) {
+    this.errors = errors;
     this.rules = rules;
   }
 
@@ -93,16 +90,20 @@ final class MisplacedRows {
     boolean isLatest = rules.prefersLatest(violation.getColumn());
     boolean isDirected = isLatest || isDecidedByTrust(row, violation);
     boolean isCloseVote = !isDirected && isOnlyContradiction(row, violation);
-    if (!isDirected && !isCloseVote && maintainedKeys.isEmpty()) {
+    boolean hasWrittenDependent =
+        rules.prefersLatest(rules.getKeyColumns(violation.getGroup().getDeterminant())[0])
+            && row.getTimeline().findPreviousValue(violation.getColumn()) != null;
+    if (!isDirected && !isCloseVote && !hasWrittenDependent && maintainedKeys.isEmpty()) {
       return RuleIndex.NONE;
     }
-    if (isDirected && isNewcomer(row, violation)) {
+    if (isDirected && row.isUnrelatedTo(violation.getGroup())) {
       return rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
     }
     int column = findForeignKey(row, violation);
     return column != RuleIndex.NONE
             && (isDirected
                 || maintainedKeys.get(column)
+                || hasWrittenDependent
                 || (isCloseVote && row.getTimeline().findPreviousValue(column) != null))
             && (row.getTimeline().getHistory(column).changes().isEmpty()
                 || hasOtherAcceptedValue(violation, row.getValue(violation.getColumn())))
@@ -127,7 +128,8 @@ final class MisplacedRows {
             other ->
                 other == violation
                     || other.getGroup() != group
-                    || findUnrelatedValue(group, other.getColumn(), row.getValue(other.getColumn()))
+                    || findUnrelatedValue(
+                            rules, group, other.getColumn(), row.getValue(other.getColumn()))
                         == null);
   }
 
@@ -145,50 +147,13 @@ final class MisplacedRows {
   }
 
   /**
-   * Whether the row was inserted for an entity that is new to a small group, and contradicts what
-   * the last pass accepted there in several columns, as a new customer with a wrong phone does.
-   */
-  private boolean isNewcomer(ViolatingRow row, Violation violation) {
-    Group group = violation.getGroup();
-    int[] keyColumns = rules.getKeyColumns(group.getDeterminant());
-    CellHistory history = row.getTimeline().getHistory(keyColumns[0]);
-    if (keyColumns.length > 1
-        || !isLoaded(history)
-        || !history.changes().isEmpty()
-        || row.getTimeline().findRewrite(keyColumns[0]) != null) {
-      return false;
-    }
-    return contradictsOtherEntities(row, violation)
-        && Iterables.any(
-            row.getViolations(),
-            other ->
-                other != violation
-                    && other.getGroup() == group
-                    && contradictsOtherEntities(row, other));
-  }
-
-  private boolean contradictsOtherEntities(ViolatingRow row, Violation violation) {
-    int column = violation.getColumn();
-    Value accepted = findUnrelatedValue(violation.getGroup(), column, row.getValue(column));
-    Violation.Side own = violation.findSide(row.getValue(column));
-    Violation.Side other = accepted == null ? null : violation.findSide(accepted);
-    return own != null
-        && other != null
-        && !violation.getRule().isApproximate()
-        && other.support().states().acceptedCount() > 0
-        && Long.bitCount(own.support().entityMask()) == 1
-        && Long.bitCount(other.support().entityMask()) <= MAX_HOUSEHOLD_ENTITY_COUNT
-        && (own.support().entityMask() & other.support().entityMask()) == 0;
-  }
-
-  /**
    * Whether another dependent shows that the row's key is right, so that its cell in {@code
    * violation} is the error. That dependent agrees with the group, and was written with the key or
-   * says more, as a city does beside a state.
+   * says more, as a city does beside a state. A move confirms its zip in the same way.
    */
   boolean isKeyConfirmed(ViolatingRow row, Violation violation) {
     Group group = violation.getGroup();
-    double entropy = sample.getModel(violation.getColumn()).getEntropy();
+    double entropy = errors.getValueModel(violation.getColumn()).getEntropy();
     for (int column : rules.getDependents(group.getDeterminant())) {
       Value value = row.getValue(column);
       if (column != violation.getColumn()
@@ -196,19 +161,66 @@ final class MisplacedRows {
           && group.countRows(column, value)
               > group.countRows(violation.getColumn(), row.getValue(violation.getColumn()))
           && (row.getTimeline().findPreviousValue(column) != null
-              || sample.getModel(column).getEntropy() > entropy)) {
+              || errors.getValueModel(column).getEntropy() > entropy)) {
         return true;
+      }
+    }
+    return isPartOfMove(row, violation);
+  }
+
+  /**
+   * Whether the row has left its cell in {@code violation}, but has replaced the key together with
+   * a more specific column that has the same determinants, as a street is beside a zip.
+   */
+  boolean isPartOfMove(ViolatingRow row, Violation violation) {
+    int[] keyColumns = rules.getKeyColumns(violation.getGroup().getDeterminant());
+    int key = keyColumns[0];
+    if (keyColumns.length > 1
+        || !(row.getTimeline().hasNewChange() || rules.prefersLatest(key) || row.isTrusted())
+        || row.getTimeline().findPreviousValue(violation.getColumn()) != null) {
+      return false;
+    }
+    for (int determinant : rules.getDeterminantsOf(key)) {
+      if (!hasUnrelatedChange(row, determinant, key)) {
+        continue;
+      }
+      for (int column : rules.getDependents(determinant)) {
+        if (Arrays.equals(rules.getDeterminantsOf(key), rules.getDeterminantsOf(column))
+            && !SharedValues.mayBeExclusive(errors.getValueModel(key), errors.getValueModel(column))
+            && hasUnrelatedChange(row, determinant, column)) {
+          return true;
+        }
       }
     }
     return false;
   }
 
+  /** An inserted row changes the values of its entity if a directive selects its own. */
+  private boolean hasUnrelatedChange(ViolatingRow row, int determinant, int column) {
+    Value value = row.getValue(column);
+    Value previous = row.getTimeline().findPreviousValue(column);
+    Group entity = row.findKnownGroup(determinant);
+    if (value == null || row.getTimeline().findRewrite(column) != null) {
+      return false;
+    }
+    return previous != null
+        ? !NullMarkers.isMissingValue(rules.getTable(), column, value)
+            && RecordChanges.areUnrelated(value, previous)
+        : entity != null
+            && row.getTimeline().getHistory(column).isNew()
+            && (rules.prefersLatest(column) || row.isTrusted())
+            && value.equals(entity.getPluralityValue(column))
+            && findUnrelatedValue(rules, entity, column, value) != null;
+  }
+
   /** Whether a directive may select a key that the row's cell in {@code violation} contradicts. */
   boolean mayContradictSelectedKey(ViolatingRow row, Violation violation) {
     for (int key : rules.getKeyColumns(violation.getGroup().getDeterminant())) {
-      if (rules.prefersLatest(key) && isLoaded(row.getTimeline().getHistory(key))) {
+      if ((rules.prefersLatest(key) || (row.isTrusted() && rules.getDeterminantsOf(key).length > 0))
+          && isLoaded(row.getTimeline().getHistory(key))) {
         int column = violation.getColumn();
-        return findUnrelatedValue(violation.getGroup(), column, row.getValue(column)) != null;
+        return findUnrelatedValue(rules, violation.getGroup(), column, row.getValue(column))
+            != null;
       }
     }
     return false;
@@ -228,9 +240,10 @@ final class MisplacedRows {
           && (history.changes().isEmpty()
               ? hasOtherUpstreamKey(row, key, violation)
               : !timeline.getHistory(column).isNew()
+                  || hasOtherUpstreamKey(row, key, violation)
                   || (rules.prefersLatest(column)
                       && group.countRows(column, row.getValue(column)) == 1))
-          && findUnrelatedValue(group, column, row.getValue(column)) != null) {
+          && findUnrelatedValue(rules, group, column, row.getValue(column)) != null) {
         return key;
       }
     }
@@ -238,8 +251,8 @@ final class MisplacedRows {
   }
 
   /**
-   * Whether the entity of a new row has another value of {@code key} in at least as many rows, and
-   * only that entity's rows have the row's value in {@code violation}.
+   * Whether the row's entity has a value of {@code key} that the row has not had, in at least as
+   * many rows, and only that entity's rows have the row's value in {@code violation}.
    */
   private boolean hasOtherUpstreamKey(ViolatingRow row, int key, Violation violation) {
     int column = violation.getColumn();
@@ -249,9 +262,10 @@ final class MisplacedRows {
       }
       Group entity = upstream.getGroup();
       long ownRowCount = entity.countRows(key, row.getValue(key));
-      ValueAggregate other = findOtherValue(entity, key, row.getValue(key));
+      ValueAggregate other = findOtherValue(rules, entity, key, row.getValue(key));
       if (other != null
           && other.rowCount() >= ownRowCount
+          && !other.value().equals(row.getTimeline().findPreviousValue(key))
           && violation.getGroup().countRows(column, row.getValue(column)) <= ownRowCount
           && !(Ints.contains(rules.getDependents(entity.getDeterminant()), column)
               && entity.countRows(column, row.getValue(column)) <= ownRowCount)) {
@@ -274,8 +288,9 @@ final class MisplacedRows {
   }
 
   /** Returns the most frequent other real value, unless {@code value} is missing or its variant. */
-  private @Nullable Value findUnrelatedValue(Group group, int column, @Nullable Value value) {
-    ValueAggregate other = findOtherValue(group, column, value);
+  static @Nullable Value findUnrelatedValue(
+      RuleIndex rules, Group group, int column, @Nullable Value value) {
+    ValueAggregate other = findOtherValue(rules, group, column, value);
     return value != null
             && other != null
             && !NullMarkers.isMissingValue(rules.getTable(), column, value)
@@ -285,10 +300,11 @@ final class MisplacedRows {
   }
 
   private boolean isOnlyValue(Group group, int column, @Nullable Value value) {
-    return findOtherValue(group, column, value) == null;
+    return findOtherValue(rules, group, column, value) == null;
   }
 
-  private @Nullable ValueAggregate findOtherValue(Group group, int column, @Nullable Value value) {
+  private static @Nullable ValueAggregate findOtherValue(
+      RuleIndex rules, Group group, int column, @Nullable Value value) {
     return Iterables.find(
         group.getSummary().getColumn(column).topValues(),
         aggregate ->
@@ -301,7 +317,7 @@ final class MisplacedRows {
     return rules.prefersLatest(column) && rules.getDeterminantsWithInput(column).length > 0;
   }
 
-  private static boolean isLoaded(CellHistory history) {
+  static boolean isLoaded(CellHistory history) {
     return history.isNew()
         && (history.getOrigin() == CellOrigin.LOAD || history.getOrigin() == CellOrigin.INSERT);
   }

@@ -136,11 +136,20 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
         && getWriteTime(left.support()) == getWriteTime(right.support());
   }
 
+  /** Like {@link #isSameWrite}, but {@code winner} may be the value of only one of several rows. */
+  static boolean includesWrite(Violation.@Nullable Side side, Violation.@Nullable Side winner) {
+    return isSameWrite(side, winner)
+        || (side != null
+            && winner != null
+            && side.support().loadedRowCount() > 1
+            && winner.support().loadedRowCount() > 0
+            && getWriteTime(side.support()) == getWriteTime(winner.support()));
+  }
+
   private @Nullable Violation findLeadingChange(
       List<Violation> violations, Violation violation, Violation.Side side) {
     for (Violation leading : violations) {
-      if (hasUnrelatedChange(leading, side)
-          && canFollowChange(violation, side, leading.getColumn())) {
+      if (hasUnrelatedChange(leading, side) && canFollowChange(violation, side, leading)) {
         return leading;
       }
     }
@@ -148,12 +157,13 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
   }
 
   /**
-   * Whether a change of {@code leadingColumn} explains the value of {@code side}. A write can
-   * mistype one cell while it changes another, so a value that resembles the replaced one must be a
-   * code that belongs with that column: neighboring addresses have similar zips, but a new email
-   * explains no similar surname or date of birth.
+   * Whether a change in {@code leading} explains the value of {@code side}. A write can mistype one
+   * cell while it changes another, so a value that resembles the replaced one must be a code that
+   * belongs with that column: neighboring addresses have similar zips, but a new email explains no
+   * similar surname or date of birth.
    */
-  private boolean canFollowChange(Violation violation, Violation.Side side, int leadingColumn) {
+  private boolean canFollowChange(Violation violation, Violation.Side side, Violation leading) {
+    int leadingColumn = leading.getColumn();
     Value value = side.value();
     Value replaced = findReplacedValue(violation, side);
     if (value == null || isUnrelated(violation, side)) {
@@ -169,11 +179,31 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     }
     return sharesNarrowerDeterminant(rules, column, leadingColumn)
         || ((values.isEstablished(value)
+                || mayBeNewKey(violation, side, leading)
                 || (side.support().sharingEvidence() > 0
                     && !SelectedValues.isOtherEntitysValue(side.support())))
             && (rules.hasPath(column, leadingColumn)
                 || Arrays.equals(
                     rules.getDeterminantsOf(column), rules.getDeterminantsOf(leadingColumn))));
+  }
+
+  /**
+   * Whether a zip that no other row has may belong to the more specific value in {@code leading}.
+   * Its row must be trusted, or entities must often share such values, as they do streets and do
+   * not emails.
+   */
+  private boolean mayBeNewKey(Violation violation, Violation.Side side, Violation leading) {
+    Violation.Side other = violation.findConflictingSide(side.value());
+    ValueModel leadingValues = errors.getValueModel(leading.getColumn());
+    int key = rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
+    return other != null
+        && rules.getDeterminantsWithInput(violation.getColumn()).length > 0
+        && !SharedValues.mayBeExclusive(errors.getValueModel(violation.getColumn()), leadingValues)
+        && (side.support().isMoreTrustedThan(other.support())
+            || !SharedValues.mayBeExclusive(leadingValues, errors.getValueModel(key))
+            || leading.getSides().stream()
+                .anyMatch(change ->
+                    isSameWrite(side, change) && SelectedValues.isOftenShared(change.support())));
   }
 
   /** Whether both columns depend on two determinants, of which one determines fewer columns. */
@@ -190,9 +220,13 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     if (support.states().acceptedCount() > 0 || support.hasOnlyMovedRows()) {
       return Recency.NONE;
     }
-    return support.editCount() > 0
-        ? support.time()
-        : hasReloadedCell(support) ? support.loads().time() : Recency.NONE;
+    if (support.editCount() > 0) {
+      return support.time();
+    }
+    // The insert of a trusted row can overrule other rows, as a change does.
+    return hasReloadedCell(support) || (support.rowCount() == 1 && support.weight() > 1)
+        ? support.loads().time()
+        : Recency.NONE;
   }
 
   /**

@@ -158,6 +158,7 @@ final class Restoration implements RowCells {
       if (isReloaded(column)
           && conflict.own().support().rowCount() == 1
           && row.isRewritable(column)
+          && !row.hasEntered(conflict.group())
           && rules.getPreference(column) == null
           && NullMarkers.isRealValue(rules.getTable(), column, timeline.findPreviousValue(column))
           && NullMarkers.isRealValue(rules.getTable(), conflict.column(), conflict.own().value())

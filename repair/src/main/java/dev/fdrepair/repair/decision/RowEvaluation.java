@@ -21,6 +21,7 @@ import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.NullMarkers;
+import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -198,6 +199,13 @@ final class RowEvaluation {
           && (rules.prefersLatest(column) || row.isTrusted() || violation.isRejected(own))) {
         row.rejectCell(column);
       }
+      if (misplacedRows.isPartOfMove(row, violation)) {
+        row.setEnteredGroup(violation.getGroup());
+        // The row's weight would make a stale cell too costly, and so the whole move.
+        if (row.isTrusted() && violation.hasUnreadMajority()) {
+          row.rejectCell(column);
+        }
+      }
       int key = misplacedRows.findWrongKey(row, violation);
       if (key != RuleIndex.NONE && misplacedRows.isKeyConfirmed(row, violation)) {
         row.rejectCell(column);
@@ -207,15 +215,25 @@ final class RowEvaluation {
         misplacedViolations.add(violation);
       }
     }
-    // A missing value has a time only as part of a record that wins another column.
-    for (int index = 0; row.hasRejectedCell() && index < row.getViolations().size(); index++) {
-      int column = row.getViolations().get(index).getColumn();
+    // A missing value has a time only as part of a record that wins another column, and only in a
+    // column that many records lack, such as the unit of an address.
+    for (Violation violation : row.getViolations()) {
+      int column = violation.getColumn();
+      Value value = rules.prefersLatest(column) ? row.getValue(column) : null;
       if (rules.prefersLatest(column)
-          && NullMarkers.isAbsent(rules.getTable(), column, row.getValue(column))
-          && row.getTimeline().getEditTime(column) == 0) {
+          && NullMarkers.isAbsent(rules.getTable(), column, value)
+          && row.getTimeline().getEditTime(column) == 0
+          && (row.hasRejectedCell() || isRareNewestGap(violation, value))) {
         row.rejectCell(column);
       }
     }
+  }
+
+  private boolean isRareNewestGap(Violation violation, @Nullable Value value) {
+    Violation.Side own = violation.findSide(value);
+    return own != null
+        && own.support().time() != Recency.NONE
+        && costs.getErrorModel().getValueModel(violation.getColumn()).isRareGap(value);
   }
 
   ViolatingRow getRow() {

@@ -12,21 +12,21 @@ import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions that a value must meet for {@code prefer latest} or {@code trust} to select it. A
  * directive ranks the versions of one entity's value, and neither a damaged copy of a conflicting
- * value nor another entity's value is such a version. A client's edit always is. Thread-safe.
+ * value nor an unrelated entity's value is such a version. A client's edit always is, and so is a
+ * value that may as well be a change or a correction. Thread-safe.
  */
 record SelectedValues(RuleIndex rules, ErrorModel errors) {
   /** A column is exclusive from this sharing evidence, at which one value in 7 has several keys. */
   private static final double MIN_EXCLUSIVE_EVIDENCE = 2;
-
-  /** Below this similarity cost, the column's real values resemble each other, as ratings do. */
-  private static final double MIN_TYPO_SIMILARITY = 2;
 
   private static final int MAX_SHORT_CODE_LENGTH = 4;
 
@@ -63,17 +63,35 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
   }
 
   /**
-   * Rejects the selected values that do not meet the conditions.
+   * Rejects the selected values that are damaged copies, and returns the tests of those that other
+   * entities have.
    *
    * @param violations those of one group, whose sides have their sharing evidence
    */
-  void rejectValues(List<Violation> violations) {
+  List<RelatedEntities> rejectValues(List<Violation> violations) {
     for (Violation violation : violations) {
       rejectDamagedCopies(violations, violation);
     }
+    List<RelatedEntities> tests = new ArrayList<>(0);
     for (Violation violation : violations) {
-      rejectForeignValue(violations, violation);
+      Violation.Side side = findForeignSide(violations, violation);
+      if (side != null) {
+        Group group = violation.getGroup();
+        tests.add(
+            RelatedEntities.createTest(
+                rules,
+                errors,
+                group.getDeterminant(),
+                group.getKey().values().getFirst(),
+                violation.getColumn(),
+                column ->
+                    column == violation.getColumn()
+                        ? side.value()
+                        : group.getPluralityValue(column),
+                () -> violation.rejectSide(side)));
+      }
     }
+    return tests;
   }
 
   private void rejectDamagedCopies(List<Violation> violations, Violation violation) {
@@ -94,8 +112,9 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
     }
   }
 
-  /** Rejects a single row's value that another entity has, if the column's values are exclusive. */
-  private void rejectForeignValue(List<Violation> violations, Violation violation) {
+  /** Returns a single row's value that another entity has, if the column's values are exclusive. */
+  private Violation.@Nullable Side findForeignSide(
+      List<Violation> violations, Violation violation) {
     for (int rank = 0; rank < 2; rank++) {
       if (!isSelectedSingleRow(violation, rank)) {
         continue;
@@ -106,37 +125,26 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
       boolean replacesOwnValue =
           other.value() == null
               ? other.support().states().acceptedCount() > 0
-              : isData(violation.getColumn(), other) && other.support().sharingEvidence() < 0;
-      if (((isOtherEntitysValue(side.support()) && replacesOwnValue)
-              || isContradictedByRecord(violation, side, other))
+              : isData(violation.getColumn(), other)
+                  && other.support().sharingEvidence() < 0
+                  && !ValueSimilarity.isOtherForm(side.getValue(), other.getValue());
+      if (isOtherEntitysValue(side.support())
+          && replacesOwnValue
           && !Iterables.any(violations, leading -> hasFurtherChange(violation, side, leading))) {
-        violation.rejectSide(side);
-        return;
+        return side;
       }
     }
-  }
-
-  /**
-   * Whether {@code trust} selects a frequent value, although another dependent of all rows spells
-   * out the conflicting one, as an email does a first name.
-   */
-  private boolean isContradictedByRecord(
-      Violation violation, Violation.Side side, Violation.Side other) {
-    int column = violation.getColumn();
-    ValueModel values = errors.getValueModel(column);
-    if (rules.prefersNewest(column)
-        || !isData(column, other)
-        || !values.getDomain().isFreeText()
-        || !values.isEstablished(side.getValue())) {
-      return false;
-    }
-    Group group = violation.getGroup();
-    return group.isSpelledOut(rules, other.getValue())
-        && !group.isSpelledOut(rules, side.getValue());
+    return null;
   }
 
   static boolean isOtherEntitysValue(Support support) {
     return support.sharingEvidence() >= MIN_EXCLUSIVE_EVIDENCE;
+  }
+
+  /** Whether the value has been tested, in a column whose values are not exclusive. */
+  static boolean isOftenShared(Support support) {
+    return support.sharingEvidence() != 0
+        && Math.abs(support.sharingEvidence()) < MIN_EXCLUSIVE_EVIDENCE;
   }
 
   boolean hasDirective() {
@@ -185,8 +193,8 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
       return false;
     }
     Group group = violation.getGroup();
-    if (ValueSimilarity.restoresSpelling(value, original)
-        || (group.isSpelledOut(rules, value) && !group.isSpelledOut(rules, original))) {
+    int spellingOrder = group.compareSpellings(rules, original, value);
+    if (spellingOrder < 0 || ValueSimilarity.restoresSpelling(value, original)) {
       return false;
     }
     if (isOtherFormat(column, value, original)) {
@@ -199,7 +207,8 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
             || (isKey
                 && errors.getValueModel(column).getDomain().isFixedWidthCode(original)
                 && ValueSimilarity.isOneKeystrokeApart(value, original)))
-        && isRefuted(column, side, other)
+        && !errors.getValueModel(column).isEstablished(value)
+        && (spellingOrder > 0 || isRefuted(column, side, other))
         && !Iterables.any(violations, leading -> explainsCode(violation, side, leading));
   }
 
@@ -215,36 +224,28 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
                 && !errors.getValueModel(column).isEstablished(value)));
   }
 
-  /** Whether the value of {@code side} is the typo, and not the correction, of a similar one. */
+  /**
+   * Whether the table shows that the value of {@code side} is the typo of a similar one. The rows
+   * and the history of that one show nothing, because a change or a correction has them too.
+   */
   private boolean isRefuted(int column, Violation.Side side, Violation.Side other) {
     ValueModel values = errors.getValueModel(column);
     Value value = side.getValue();
     Value original = other.getValue();
-    int anomaly = values.compareUnusualTraits(value, original);
-    // Every code of a large column has a sequence of digits that the sample lacks.
-    boolean isMoreUsual =
-        values.getDomain().isFreeText()
-            ? anomaly < 0
-            : values.hasUnknownFormat(original)
-                || (SequenceValue.tryParse(value).isPresent()
-                    && SequenceValue.tryParse(original).isEmpty());
-    if (isMoreUsual
-        || (side.support().sharingEvidence() > 0 && other.support().sharingEvidence() < 0)
-        || values.isEstablished(value)
-        || (values.getSimilarityCost(value, original) < MIN_TYPO_SIMILARITY
-            && !(values.isEstablished(original)
-                && original.getLength() > MAX_SHORT_CODE_LENGTH
-                && !ValueSimilarity.isRevision(value, original)))) {
-      return false;
+    if (values.hasUnknownFormat(value) != values.hasUnknownFormat(original)) {
+      return values.hasUnknownFormat(value);
     }
-    // A reloaded row has itself voted for the accepted value.
-    boolean replacesOriginal =
-        RecordChanges.hasReloadedCell(side.support())
-            && other.support().states().acceptedCount() > 0;
-    return anomaly > 0
-        || replacesOriginal
-        || (other.support().sharingEvidence() > 0 && side.support().sharingEvidence() < 0)
-        || (rules.prefersLatest(column) && other.support().rowCount() > 1);
+    boolean isText = values.getDomain().isFreeText();
+    if ((isText || values.isEstablished(original))
+        && values.isMisspelling(value, original, other.support().rowCount())) {
+      return true;
+    }
+    return !isText
+        && ((original.getLength() > MAX_SHORT_CODE_LENGTH
+                && values.compareUnusualTraits(value, original) > 0)
+            || (SequenceValue.tryParse(value).isEmpty()
+                && SequenceValue.tryParse(original).isPresent())
+            || (other.support().sharingEvidence() > 0 && side.support().sharingEvidence() < 0));
   }
 
   /** Neighboring addresses have similar zips, but no change explains a similar name or phone. */

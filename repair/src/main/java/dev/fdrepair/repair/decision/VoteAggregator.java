@@ -210,7 +210,7 @@ final class VoteAggregator implements AutoCloseable {
         }
         Vote other = ballot.topVotes().get(vote.equals(ballot.winner()) ? 1 : 0);
         boolean isWon =
-            RecordChanges.isSameWrite(
+            RecordChanges.includesWrite(
                 ballot.violation().findSide(vote.value()),
                 leadingBallot.violation().findSide(leadingBallot.winner().value()));
         Vote winner = isWon ? vote : other;

@@ -10,6 +10,7 @@ import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.table.DecisionList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -353,7 +354,7 @@ final class VotingIteration implements AutoCloseable {
           groups.size(), index -> recordChanges.judgeUnexplainedKeys(groups.get(index)));
     }
     if (hasDirective) {
-      context.runInParallel(groups.size(), index -> selectedValues.rejectValues(groups.get(index)));
+      rejectSelectedValues(selectedValues, violations, waiting);
     }
     if (status.hasNewChange) {
       context.runInParallel(
@@ -374,6 +375,29 @@ final class VotingIteration implements AutoCloseable {
           }
         });
     return batch;
+  }
+
+  /** Few rows need a test of related entities, so only their workers look up further groups. */
+  private void rejectSelectedValues(
+      SelectedValues selectedValues, ViolationSet violations, List<RowEvaluation> waiting) {
+    List<List<Violation>> groups = violations.getViolationsByGroup();
+    List<RelatedEntities> tests = new ArrayList<>();
+    context
+        .mapInParallel(groups.size(), index -> selectedValues.rejectValues(groups.get(index)))
+        .forEach(tests::addAll);
+    var newcomers = new Newcomers(context.rules(), model.costs().getErrorModel());
+    List<ViolatingRow> rowList = violations.getRows();
+    context
+        .<@Nullable RelatedEntities>mapInParallel(
+            rowList.size(), index -> newcomers.findTest(rowList.get(index)))
+        .stream()
+        .filter(Objects::nonNull)
+        .forEach(tests::add);
+    if (!tests.isEmpty()) {
+      searches.lookUpGroups(
+          tests.stream().flatMap(test -> test.lookups().stream()).toList(), waiting);
+      tests.forEach(RelatedEntities::rejectIfUnrelated);
+    }
   }
 
   private void chooseRepairs(

@@ -6,6 +6,9 @@ import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.EditDistance;
 import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.text.Normalizer;
@@ -197,17 +200,18 @@ public final class ValueSimilarity {
 
   /**
    * Whether {@code value} is {@code original} cut off within a word, or with one slip of a key. A
-   * new house number is none, and neither is another label, as in Apt 4C or Analyst III, or another
-   * accented letter.
+   * new house number is none, and neither is another label, as in Apt 4C or Analyst III, another
+   * initial, as in Oak Ct, or another accented letter.
    */
   public static boolean isMistyped(Value value, Value original) {
     byte[] bytes = value.getBytes();
     byte[] originalBytes = original.getBytes();
     int index = Arrays.mismatch(bytes, originalBytes);
-    if (isLabel(bytes, index) && isLabel(originalBytes, index)) {
+    if ((isLabel(bytes, index) && isLabel(originalBytes, index))
+        || (isInitial(bytes, index) && isInitial(originalBytes, index))) {
       return false;
     }
-    if (index == bytes.length && isLetter(bytes, index - 1) && isLetter(originalBytes, index)) {
+    if (isCutOff(value, original)) {
       return true;
     }
     boolean replacesAccentedLetter =
@@ -215,6 +219,37 @@ public final class ValueSimilarity {
     return isOneKeystrokeApart(bytes, originalBytes)
         && !replacesAccentedLetter
         && (!isRevision(value, original) || isAlphanumericCode(value));
+  }
+
+  /** Whether {@code value} is a prefix of {@code original} that ends within a word. */
+  public static boolean isCutOff(Value value, Value original) {
+    return isPrefix(value, original)
+        && isLetter(value.getBytes(), value.getLength() - 1)
+        && isLetter(original.getBytes(), value.getLength());
+  }
+
+  /** Whether {@code index} has the capital of a word that continues in lower case. */
+  private static boolean isInitial(byte[] bytes, int index) {
+    return index + 1 < bytes.length
+        && !isLetter(bytes, index - 1)
+        && Character.isUpperCase(bytes[index])
+        && Character.isLowerCase(bytes[index + 1]);
+  }
+
+  /** Returns a hash of each run of letters in {@code value}. */
+  public static IntSet hashWords(Value value) {
+    byte[] bytes = value.getBytes();
+    var words = new IntOpenHashSet();
+    int hash = 0;
+    for (int index = 0; index <= bytes.length; index++) {
+      if (isLetter(bytes, index)) {
+        hash = HashCommon.mix(hash + bytes[index]);
+      } else if (isLetter(bytes, index - 1)) {
+        words.add(hash);
+        hash = 0;
+      }
+    }
+    return words;
   }
 
   /** Whether the letters around {@code index} are a single one, or a few capitals. */
@@ -242,8 +277,12 @@ public final class ValueSimilarity {
         && (bytes[index] < 0 || Character.isLetter(bytes[index]));
   }
 
-  /** Whether {@code word} is one of the runs of letters in {@code text}, in any case. */
-  public static boolean containsWord(Value text, Value word) {
+  /**
+   * Returns 2 if {@code word} is one of the runs of letters in {@code text}, in any case, 1 if it
+   * is a long part of one, as Smith is of jsmith, and 0 otherwise.
+   */
+  public static int matchWord(Value text, Value word) {
+    int score = 0;
     byte[] bytes = text.getBytes();
     byte[] wordBytes = word.getBytes();
     int length = wordBytes.length;
@@ -259,10 +298,11 @@ public final class ValueSimilarity {
         count++;
       }
       if (count == length && !isLetter(bytes, start - 1) && !isLetter(bytes, start + length)) {
-        return true;
+        return 2;
       }
+      score = count == length && length > MIN_ABBREVIATION_LENGTH ? 1 : score;
     }
-    return false;
+    return score;
   }
 
   /** Whether one value is the other in another notation, or a lossy copy of it. */

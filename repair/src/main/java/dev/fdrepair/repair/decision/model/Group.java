@@ -95,19 +95,20 @@ public final class Group {
   }
 
   /**
-   * Whether {@code value} is a word of a dependent on which all rows agree, or the reverse, as a
-   * first name and an email are. The group must be known.
+   * Returns a positive number if the dependents on which all rows agree spell out more of {@code
+   * value} than of {@code other}, as an email does a name or the reverse, and a negative one if
+   * less. The group must be known.
    */
-  public boolean isSpelledOut(RuleIndex rules, Value value) {
+  public int compareSpellings(RuleIndex rules, Value value, Value other) {
+    int order = 0;
     for (int column : rules.getDependents(determinant)) {
       Value text = getSummary().isViolated(column) ? null : getPluralityValue(column);
-      if (text != null
-          && (ValueSimilarity.containsWord(text, value)
-              || ValueSimilarity.containsWord(value, text))) {
-        return true;
+      if (text != null) {
+        order += ValueSimilarity.matchWord(text, value) + ValueSimilarity.matchWord(value, text);
+        order -= ValueSimilarity.matchWord(text, other) + ValueSimilarity.matchWord(other, text);
       }
     }
-    return false;
+    return order;
   }
 
   /** Returns {@link GroupRows#majorityWorker} of a selected group. */

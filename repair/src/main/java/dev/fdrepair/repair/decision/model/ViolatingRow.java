@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.model;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
@@ -7,6 +8,7 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
@@ -46,6 +48,8 @@ public final class ViolatingRow implements RowCells {
 
   private @Nullable Long2ObjectMap<@Nullable Group> reverseLookups;
   private List<Group> sharedGroups = List.of();
+  private @Nullable Group unrelatedGroup;
+  private @Nullable Group enteredGroup;
   private @Nullable BitSet rejectedColumns;
   private long sourceMask;
   private long primaryKeyHash;
@@ -167,6 +171,24 @@ public final class ViolatingRow implements RowCells {
 
   public void setSharedGroups(List<Group> groups) {
     sharedGroups = groups;
+  }
+
+  /** Whether the row's entity shares only the key of {@code group} with the other ones in it. */
+  public boolean isUnrelatedTo(Group group) {
+    return group == unrelatedGroup;
+  }
+
+  public void setUnrelatedGroup(Group group) {
+    unrelatedGroup = group;
+  }
+
+  /** Whether a move has brought the row into {@code group}, so that it keeps that key. */
+  public boolean hasEntered(Group group) {
+    return group == enteredGroup;
+  }
+
+  public void setEnteredGroup(Group group) {
+    enteredGroup = group;
   }
 
   /** Whether the cell is an error that must lose its votes, although a directive favors it. */
@@ -435,8 +457,7 @@ public final class ViolatingRow implements RowCells {
                 rules.getDeterminantsOf(column), rules.getDeterminantsOf(violation.getColumn()))
             && value != null
             && value.equals(violation.getGroup().getPluralityValue(violation.getColumn()))
-            && violation.getGroup().getSummary().getColumn(violation.getColumn()).distinctCount()
-                > 1) {
+            && replacesDissimilarValue(violation, value)) {
           return timeline.getLastChangeTime(determinant, violation.getColumn());
         }
       }
@@ -447,5 +468,14 @@ public final class ViolatingRow implements RowCells {
             && rules.getDeterminantsWithInput(column).length > 0
             && !rules.prefersNewest(column);
     return clearsKey ? Recency.NONE : timeline.getLastChangeTime(determinant, column);
+  }
+
+  /** A value that may be a typo does not show that the rest of its record has changed. */
+  private static boolean replacesDissimilarValue(Violation violation, Value value) {
+    return Iterables.any(
+        violation.getGroup().getSummary().getColumn(violation.getColumn()).topValues(),
+        other ->
+            !other.value().equals(value)
+                && !ValueSimilarity.isOneKeystrokeApart(value, other.value()));
   }
 }
