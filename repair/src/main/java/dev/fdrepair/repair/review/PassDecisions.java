@@ -5,6 +5,7 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.table.EncodedDecision;
 import dev.fdrepair.repair.table.PatchRewrites;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +95,7 @@ public final class PassDecisions {
   }
 
   /**
-   * Sums each decision over the workers, usually in two rounds. Every worker calls it.
+   * Sums each decision over the workers, usually in one or two rounds. Every worker calls it.
    *
    * @param withheldDecisions one element per cell
    * @param ownDecisionReceiver receives the decisions that this worker stores, in no particular
@@ -185,9 +187,7 @@ public final class PassDecisions {
     sharedCells.add(cell);
   }
 
-  /**
-   * Tries a single range first. A worker that needs more sends their number instead of its parts.
-   */
+  /** Tries a single range first, unless this worker needs more. */
   private void combineSharedDecisions() {
     long maxRangeSize =
         Math.clamp(
@@ -200,54 +200,37 @@ public final class PassDecisions {
     int localRangeCount = (int) Math.ceilDiv(sharedRunCount, maxRangeSize);
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(BYTES_PER_DECISION * Math.min(sharedRunCount, maxRangeSize));
-      int rangeCount = localRangeCount > 1 ? requestRanges(localRangeCount) : combineRange(0, 1);
+      int rangeCount = combineRange(0, 1, localRangeCount);
       for (int range = 0; rangeCount > 1 && range < rangeCount; range++) {
-        var _ = combineRange(range, rangeCount);
+        var _ = combineRange(range, rangeCount, localRangeCount);
       }
     }
   }
 
-  /** Returns the greatest number of ranges that any worker requests. */
-  private int requestRanges(int rangeCount) {
-    var outbox = new Outbox(exchange);
-    for (int worker = 0; worker < exchange.getWorkerCount(); worker++) {
-      outbox.getWriter(worker).writeVarint(rangeCount);
-    }
-    return readRangeCount(outbox.exchangeMessages());
-  }
-
-  /** A message is empty, or starts with the number of ranges that its sender requests. */
-  private static int readRangeCount(MessageReader[] requests) {
-    int rangeCount = 1;
-    for (MessageReader request : requests) {
-      rangeCount = Math.max(rangeCount, request.hasRemaining() ? request.readInt() : 1);
-    }
-    return rangeCount;
-  }
-
   /**
-   * Sums the decisions of one range of ids and returns 1, unless a worker requests more ranges. The
-   * owner of an id replies in the order of the requests, and only with totals that differ.
+   * Returns the most ranges that any worker needs, and sums the decisions of one range of ids if
+   * that is between 1 and {@code rangeCount}. The owner of an id replies in the order of the
+   * requests, and only with totals that differ.
    */
-  private int combineRange(int range, int rangeCount) {
+  private int combineRange(int range, int rangeCount, int localRangeCount) {
     var table = new TotalsTable();
-    IntList representativeCells = sumLocalParts(table, range, rangeCount);
+    IntList representativeCells =
+        localRangeCount > rangeCount ? IntList.of() : sumLocalParts(table, range, rangeCount);
     var outbox = new Outbox(exchange);
     int[] owners = new int[table.ids().size()];
     for (int index = 0; index < owners.length; index++) {
       long id = table.ids().getLong(index);
       owners[index] = exchange.getOwner(Hashes.mixBits(id));
       MessageWriter request = outbox.getWriter(owners[index]);
-      if (request.getSize() == 0) {
-        request.writeVarint(1);
-      }
       request.writeFixedLong(id);
       table.totals().get(index).writeTo(request);
     }
-    MessageReader[] requests = outbox.exchangeMessages();
-    int requestedRangeCount = readRangeCount(requests);
-    if (requestedRangeCount > 1) {
-      return requestedRangeCount;
+    var reductions = new ReductionBatch();
+    Supplier<long[]> maxRangeCounts = reductions.addMaximums(localRangeCount);
+    MessageReader[] requests = outbox.exchangeMessages(reductions.attachTo(exchange));
+    int neededRangeCount = Math.toIntExact(maxRangeCounts.get()[0]);
+    if (neededRangeCount == 0 || neededRangeCount > rangeCount) {
+      return neededRangeCount;
     }
     answerRequests(requests, outbox);
     MessageReader[] replies = outbox.exchangeMessages();
@@ -267,7 +250,7 @@ public final class PassDecisions {
         setConfidence((int) sharedCells.get(part), table.totals().get(table.indexesById().get(id)));
       }
     }
-    return 1;
+    return neededRangeCount;
   }
 
   /** Fills {@code table}, and returns the cell of the representative at each of its indexes. */

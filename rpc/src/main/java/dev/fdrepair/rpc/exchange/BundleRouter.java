@@ -1,15 +1,13 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.base.Suppliers;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fdrepair.rpc.FanOut;
-import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.proto.ExchangeBundle;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,10 @@ final class BundleRouter {
   private final WorkerGroup workers;
   private final MessageSender sender;
   private final Mailbox mailbox;
-  private final List<List<Bundle>> bundlesByHop;
+  private final int hopCount;
+
+  /** A job without large rounds never needs the plan. */
+  private final Supplier<List<List<Bundle>>> bundlesByHop;
 
   /** The slots that move by {@code distance} in one hop. */
   private record Bundle(int distance, ImmutableIntArray slots) {}
@@ -41,11 +42,12 @@ final class BundleRouter {
     this.workers = workers;
     this.sender = sender;
     this.mailbox = mailbox;
-    this.bundlesByHop = planHops(workers.getWorkerCount());
+    hopCount = countHops(workers.getWorkerCount());
+    bundlesByHop = Suppliers.memoize(this::planHops);
   }
 
   int getHopCount() {
-    return bundlesByHop.size();
+    return hopCount;
   }
 
   /**
@@ -54,11 +56,19 @@ final class BundleRouter {
    */
   void connectReceivers() {
     if (getHopCount() > 1) {
-      List<Bundle> bundles = bundlesByHop.stream().flatMap(List::stream).toList();
-      FanOut.startCalls(
-          bundles.size(),
-          index -> sender.connectWorker(workers.getPeerIndex(bundles.get(index).distance())));
+      sender.connectWorkers(listReceivers());
     }
+  }
+
+  int countMissingConnections() {
+    return sender.listUnconnectedWorkers(listReceivers()).size();
+  }
+
+  private List<Integer> listReceivers() {
+    return bundlesByHop.get().stream()
+        .flatMap(List::stream)
+        .map(bundle -> workers.getPeerIndex(bundle.distance()))
+        .toList();
   }
 
   /**
@@ -68,7 +78,7 @@ final class BundleRouter {
   CompletableFuture<?> routePayloads(@Nullable ByteString[] slots, int firstTag) {
     CompletableFuture<?> previousHop = CompletableFuture.allOf();
     for (int hop = 0; hop < getHopCount(); hop++) {
-      List<Bundle> bundles = bundlesByHop.get(hop);
+      List<Bundle> bundles = bundlesByHop.get().get(hop);
       int tag = firstTag + hop;
       previousHop = previousHop.thenCompose(_ -> runHop(bundles, slots, tag));
     }
@@ -90,25 +100,27 @@ final class BundleRouter {
   }
 
   private static byte[] encodeBundle(Bundle bundle, @Nullable ByteString[] slots) {
-    return Bundles.createBundle(bundle.slots().length(), index -> slots[bundle.slots().get(index)])
-        .toByteArray();
+    var payloads = new PayloadBundle();
+    for (int index = 0; index < bundle.slots().length(); index++) {
+      int slot = bundle.slots().get(index);
+      payloads.addPayload(slots[slot], index);
+      slots[slot] = null;
+    }
+    return payloads.toByteArray();
   }
 
   private static void decodeBundle(byte[] bytes, Bundle bundle, @Nullable ByteString[] slots) {
-    ExchangeBundle message =
-        Messages.parseMessage(ExchangeBundle.parser(), UnsafeByteOperations.unsafeWrap(bytes));
-    for (int index = 0; index < bundle.slots().length(); index++) {
-      slots[bundle.slots().get(index)] = Bundles.getPayload(message, index);
-    }
+    PayloadBundle.visitPayloads(
+        UnsafeByteOperations.unsafeWrap(bytes),
+        (payload, index) -> slots[bundle.slots().get(index)] = payload);
   }
 
-  private static List<List<Bundle>> planHops(int workerCount) {
-    int radix = chooseRadix(workerCount);
-    List<List<Bundle>> hops = new ArrayList<>();
-    for (int stride = 1; stride < workerCount; stride *= radix) {
-      hops.add(planHop(workerCount, radix, stride));
-    }
-    return hops;
+  private List<List<Bundle>> planHops() {
+    int workerCount = workers.getWorkerCount();
+    int radix = chooseRadix(workerCount, hopCount);
+    return IntStream.range(0, hopCount)
+        .mapToObj(hop -> planHop(workerCount, radix, IntMath.pow(radix, hop)))
+        .toList();
   }
 
   private static List<Bundle> planHop(int workerCount, int radix, int stride) {
@@ -121,12 +133,16 @@ final class BundleRouter {
         .toList();
   }
 
-  /** Returns the smallest radix that needs no more hops than {@link #MAX_RADIX} does. */
-  private static int chooseRadix(int workerCount) {
+  private static int countHops(int workerCount) {
     int hopCount = 1;
     while (IntMath.saturatedPow(MAX_RADIX, hopCount) < workerCount) {
       hopCount++;
     }
+    return hopCount;
+  }
+
+  /** Returns the smallest radix that needs no more than {@code hopCount} hops. */
+  private static int chooseRadix(int workerCount, int hopCount) {
     int radix = 2;
     while (IntMath.saturatedPow(radix, hopCount) < workerCount) {
       radix++;

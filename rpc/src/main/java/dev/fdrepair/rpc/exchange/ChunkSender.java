@@ -69,6 +69,11 @@ final class ChunkSender {
     transport.send(delivery.nodeId(), ExchangeService.DELIVER, delivery.chunk());
   }
 
+  boolean isConnected(int nodeId) {
+    return transport.hasReceivedWithin(
+        nodeId, ExchangeService.DELIVER.trafficClass(), ConnectionKeepAlive.MAX_IDLE_TIME);
+  }
+
   private void fillWindow() {
     for (Delivery next = pollQueue(); next != null; next = pollQueue()) {
       sendUntilDelivered(next, scheduler.getNanoTime());

@@ -24,7 +24,10 @@ public final class ConnectionKeepAlive {
       Method.of("exchange.ping", Role.NODE, Empty.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.PASS);
 
-  /** Below 30 s, which is the shortest idle timeout that networks commonly have. */
+  /** The shortest idle timeout that networks commonly have. */
+  static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
+
+  /** Below {@link #MAX_IDLE_TIME}. */
   private static final Duration CYCLE_DURATION = Duration.ofSeconds(24);
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);

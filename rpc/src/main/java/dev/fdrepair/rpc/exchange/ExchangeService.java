@@ -150,7 +150,7 @@ public final class ExchangeService {
     var exchange =
         new NetworkExchange(
             this, scheduler, transport, workers, sender, mailbox, codec, trace, speedsByNode);
-    exchange.connectReceivers();
+    exchange.connectHubs();
     exchange.scheduleSenderPings();
     exchange.scheduleRepeatRequests();
     return exchange;

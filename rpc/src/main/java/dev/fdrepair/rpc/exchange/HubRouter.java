@@ -5,12 +5,11 @@ import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.proto.ExchangeBundle;
 import dev.fdrepair.rpc.proto.HubMessage;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +46,12 @@ final class HubRouter {
   private final List<List<Integer>> groups;
   private final List<Integer> members;
   private final HubElection election;
-  private List<Integer> hubs;
+  private final int groupSize;
+  private final List<Integer> hubs;
   private int hub;
 
   /**
-   * @param payloads by sender, and null for those that take another route
+   * @param payloads by sender, and null for those that are empty or take another route
    * @param usesBundles whether any worker has passed payloads to the {@link BundleRouter}
    */
   record Result(
@@ -64,7 +63,7 @@ final class HubRouter {
     this.workers = workers;
     this.sender = sender;
     this.mailbox = mailbox;
-    int groupSize = chooseGroupSize(workers.getWorkerCount());
+    groupSize = chooseGroupSize(workers.getWorkerCount());
     groups =
         List.copyOf(
             Lists.partition(
@@ -72,7 +71,7 @@ final class HubRouter {
     // Among equals the last one, because the first nodes also run the controller.
     Comparator<Integer> speedOrder =
         Comparator.<Integer>comparingDouble(speeds::applyAsDouble).thenComparing(index -> index);
-    hubs = groups.stream().map(group -> group.stream().max(speedOrder).orElseThrow()).toList();
+    hubs = new ArrayList<>(Lists.transform(groups, group -> Collections.max(group, speedOrder)));
     members = groups.get(workers.localIndex() / groupSize);
     hub = hubs.get(workers.localIndex() / groupSize);
     election = new HubElection(members.size());
@@ -80,24 +79,30 @@ final class HubRouter {
 
   /** Returns the limit on the sum of one worker's payloads in a round. */
   int getMaxPayloadBytes() {
-    return MAX_GROUP_BYTES / groups.getFirst().size();
+    return MAX_GROUP_BYTES / groupSize;
   }
 
   /** See {@link BundleRouter#connectReceivers}. */
   void connectReceivers() {
-    List<Integer> receivers =
-        isHub()
-            ? Stream.concat(members.stream(), hubs.stream()).filter(peer -> peer != hub).toList()
-            : List.of(hub);
     if (groups.size() > MAX_UNGROUPED_COUNT) {
-      FanOut.startCalls(receivers.size(), index -> sender.connectWorker(receivers.get(index)));
+      sender.connectWorkers(isHub() ? listHubReceivers() : List.of(hub));
     }
+  }
+
+  /** Returns the workers to which this one sends if it is the hub. */
+  private List<Integer> listHubReceivers() {
+    List<Integer> receivers = new ArrayList<>(members);
+    receivers.addAll(hubs);
+    receivers.remove(Integer.valueOf(hub));
+    receivers.removeIf(peer -> peer == workers.localIndex());
+    return receivers;
   }
 
   /**
    * Blocks until all workers have called it with {@code firstTag}.
    *
-   * @param payloads by receiver, or on all workers empty for only a reduction
+   * @param payloads by receiver, or on all workers empty for only a reduction. Null ones are
+   *     omitted.
    */
   Result runRound(
       @Nullable ByteString[] payloads,
@@ -106,30 +111,30 @@ final class HubRouter {
       byte[] contribution,
       BinaryOperator<byte[]> combiner,
       int firstTag) {
+    var bundle = new PayloadBundle();
+    for (int receiver = 0; receiver < payloads.length; receiver++) {
+      bundle.addPayload(payloads[receiver], receiver);
+    }
     HubMessage.Builder request =
         HubMessage.newBuilder()
             .setUsesBundles(usesBundles)
             .setMaxBusyNanos(busyNanos)
-            .setContribution(UnsafeByteOperations.unsafeWrap(contribution));
-    for (List<Integer> group : payloads.length == 0 ? List.<List<Integer>>of() : groups) {
-      request.addBundles(
-          Bundles.createBundle(group.size(), index -> payloads[group.get(index)]).toByteString());
-    }
+            .setContribution(UnsafeByteOperations.unsafeWrap(contribution))
+            .setBundle(UnsafeByteOperations.unsafeWrap(bundle.toByteArray()));
     HubMessage response;
     if (isHub()) {
       response = forwardMessages(request.build(), combiner, firstTag);
     } else {
+      if (groups.size() > MAX_UNGROUPED_COUNT) {
+        request.setMissingConnectionCount(sender.listUnconnectedWorkers(listHubReceivers()).size());
+      }
       sender.sendMessage(hub, firstTag, request.build().toByteArray());
       response = parseMessage(mailbox.awaitMessage(firstTag + 2, hub));
     }
-    hubs = response.getNextHubsList();
-    hub = hubs.get(workers.localIndex() / groups.getFirst().size());
+    response.getNewHubsList().forEach(newHub -> hubs.set(newHub / groupSize, newHub));
+    hub = hubs.get(workers.localIndex() / groupSize);
     @Nullable ByteString[] incoming = new ByteString[payloads.length];
-    for (ExchangeBundle bundle : parseBundles(List.of(response))) {
-      for (int peer = 0; peer < incoming.length; peer++) {
-        incoming[peer] = Bundles.getPayload(bundle, peer);
-      }
-    }
+    PayloadBundle.visitPayloads(response.getBundle(), (payload, peer) -> incoming[peer] = payload);
     return new Result(
         incoming,
         response.getUsesBundles(),
@@ -140,48 +145,66 @@ final class HubRouter {
   /** Runs the hub's three steps, and returns its message to itself as a member. */
   private HubMessage forwardMessages(
       HubMessage ownRequest, BinaryOperator<byte[]> combiner, int firstTag) {
-    boolean hasPayloads = ownRequest.getBundlesCount() > 0;
     List<HubMessage> requests = receiveMessages(members, firstTag, ownRequest);
-    long[] busyNanos = requests.stream().mapToLong(HubMessage::getMaxBusyNanos).toArray();
-    HubMessage groupTotal =
-        combineMessages(requests, combiner).toBuilder()
-            .addNextHubs(members.get(election.electHub(members.indexOf(hub), busyNanos)))
-            .build();
-    HubMessage ownTransfer =
-        sendMessages(
-            hubs,
-            firstTag + 1,
-            groupTotal,
-            group ->
-                hasPayloads
-                    ? Lists.transform(requests, request -> request.getBundles(group))
-                    : List.of());
+    HubMessage.Builder groupTotal = combineMessages(requests, combiner);
+    int nextHub =
+        members.get(
+            election.electHub(
+                members.indexOf(hub),
+                requests.stream().mapToLong(HubMessage::getMaxBusyNanos).toArray(),
+                member -> requests.get(member).getMissingConnectionCount()));
+    if (nextHub != hub) {
+      groupTotal.addNewHubs(nextHub);
+    }
+    HubMessage ownTransfer = sendMessages(hubs, firstTag + 1, groupTotal, splitByGroup(requests));
     List<HubMessage> transfers = receiveMessages(hubs, firstTag + 1, ownTransfer);
-    List<ExchangeBundle> bundlesBySender = parseBundles(transfers);
     return sendMessages(
-        members,
-        firstTag + 2,
-        combineMessages(transfers, combiner),
-        member -> hasPayloads ? List.of(selectPayloads(bundlesBySender, member)) : List.of());
+        members, firstTag + 2, combineMessages(transfers, combiner), splitByMember(transfers));
   }
 
-  private static ByteString selectPayloads(List<ExchangeBundle> bundlesBySender, int member) {
-    return Bundles.createBundle(
-            bundlesBySender.size(), peer -> Bundles.getPayload(bundlesBySender.get(peer), member))
-        .toByteString();
+  /** Returns, by the receivers' group, the payloads in the {@code requests} of all members. */
+  private List<PayloadBundle> splitByGroup(List<HubMessage> requests) {
+    List<PayloadBundle> bundles = groups.stream().map(_ -> new PayloadBundle()).toList();
+    for (int member = 0; member < requests.size(); member++) {
+      int firstPair = member * groupSize;
+      PayloadBundle.visitPayloads(
+          requests.get(member).getBundle(),
+          (payload, receiver) ->
+              bundles
+                  .get(receiver / groupSize)
+                  .addPayload(payload, firstPair + receiver % groupSize));
+    }
+    return bundles;
   }
 
-  /** Sends {@code total} with the bundles of each position, and returns this hub's own message. */
+  /** Returns, by the receiving member, the payloads in the {@code transfers} of all hubs. */
+  private List<PayloadBundle> splitByMember(List<HubMessage> transfers) {
+    List<PayloadBundle> bundles = members.stream().map(_ -> new PayloadBundle()).toList();
+    for (int group = 0; group < transfers.size(); group++) {
+      int firstSender = group * groupSize;
+      PayloadBundle.visitPayloads(
+          transfers.get(group).getBundle(),
+          (payload, pair) ->
+              bundles.get(pair % groupSize).addPayload(payload, firstSender + pair / groupSize));
+    }
+    return bundles;
+  }
+
+  /** Sends {@code total} with the bundle of each position, and returns this hub's own message. */
   private HubMessage sendMessages(
-      List<Integer> receivers, int tag, HubMessage total, IntFunction<List<ByteString>> bundles) {
+      List<Integer> receivers, int tag, HubMessage.Builder total, List<PayloadBundle> bundles) {
+    IntFunction<HubMessage> messages =
+        position ->
+            total
+                .setBundle(UnsafeByteOperations.unsafeWrap(bundles.get(position).toByteArray()))
+                .build();
     int ownPosition = receivers.indexOf(hub);
     // Each hub starts at its successor, so that the senders spread over the receivers.
     for (int distance = 1; distance < receivers.size(); distance++) {
       int position = (ownPosition + distance) % receivers.size();
-      HubMessage message = total.toBuilder().addAllBundles(bundles.apply(position)).build();
-      sender.sendMessage(receivers.get(position), tag, message.toByteArray());
+      sender.sendMessage(receivers.get(position), tag, messages.apply(position).toByteArray());
     }
-    return total.toBuilder().addAllBundles(bundles.apply(ownPosition)).build();
+    return messages.apply(ownPosition);
   }
 
   /** Blocks only once, because each wake-up costs about as much as a message. */
@@ -197,8 +220,8 @@ final class HubRouter {
         .toList();
   }
 
-  /** Returns a message without bundles. */
-  private static HubMessage combineMessages(
+  /** Returns a message without a bundle. */
+  private static HubMessage.Builder combineMessages(
       List<HubMessage> messages, BinaryOperator<byte[]> combiner) {
     byte[] reduced =
         messages.stream()
@@ -207,21 +230,10 @@ final class HubRouter {
             .orElseThrow();
     return HubMessage.newBuilder()
         .setUsesBundles(messages.stream().anyMatch(HubMessage::getUsesBundles))
-        .addAllNextHubs(Iterables.concat(Lists.transform(messages, HubMessage::getNextHubsList)))
+        .addAllNewHubs(Iterables.concat(Lists.transform(messages, HubMessage::getNewHubsList)))
         .setMaxBusyNanos(
             messages.stream().mapToLong(HubMessage::getMaxBusyNanos).max().orElseThrow())
-        .setContribution(UnsafeByteOperations.unsafeWrap(reduced))
-        .build();
-  }
-
-  private static List<ExchangeBundle> parseBundles(List<HubMessage> messages) {
-    List<ExchangeBundle> bundles = new ArrayList<>();
-    for (HubMessage message : messages) {
-      for (ByteString bytes : message.getBundlesList()) {
-        bundles.add(Messages.parseMessage(ExchangeBundle.parser(), bytes));
-      }
-    }
-    return bundles;
+        .setContribution(UnsafeByteOperations.unsafeWrap(reduced));
   }
 
   private static HubMessage parseMessage(byte[] bytes) {

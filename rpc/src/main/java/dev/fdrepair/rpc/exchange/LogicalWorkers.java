@@ -315,6 +315,9 @@ final class LogicalWorkers {
     NetworkExchange exchange =
         openSubset(
             membership, Purpose.ROUNDS, assignment.listHostNodes(), estimateSpeeds(assignment));
+    if (!host.log().isDropped()) {
+      exchange.connectBundleReceivers();
+    }
     host.trace().setRoundCount(setup.getResultsCount() + assignment.firstRound());
     WorkerPlacement placement = assignment.createPlacement();
     List<LogicalExchange> primaries = instances.listPrimaries();

@@ -3,8 +3,10 @@ package dev.fdrepair.rpc.exchange;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +80,22 @@ final class MessageSender {
     }
   }
 
-  /** Opens the connection to a worker by sending it an empty message once. */
-  CompletableFuture<?> connectWorker(int receiverIndex) {
-    return chunks.sendOnce(createDelivery(receiverIndex, CONNECT_TAG, new byte[0], 0));
+  /** Starts to open the missing connections to workers, by sending each an empty message once. */
+  void connectWorkers(List<Integer> receiverIndexes) {
+    List<Integer> receivers = listUnconnectedWorkers(receiverIndexes);
+    FanOut.startCalls(
+        receivers.size(),
+        index ->
+            chunks.sendOnce(createDelivery(receivers.get(index), CONNECT_TAG, new byte[0], 0)));
+  }
+
+  /**
+   * Returns those of {@code workerIndexes} whose connections have not recently been seen to work.
+   */
+  List<Integer> listUnconnectedWorkers(List<Integer> workerIndexes) {
+    List<Integer> unconnected = new ArrayList<>(workerIndexes);
+    unconnected.removeIf(worker -> chunks.isConnected(workers.nodeIds().get(worker)));
+    return unconnected;
   }
 
   /** Sends an empty message reliably, which fails the exchange if the worker stays unreachable. */

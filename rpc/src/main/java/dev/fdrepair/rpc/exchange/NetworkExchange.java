@@ -12,7 +12,6 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
@@ -28,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** A bundled payload is sent once per hop, which up to this size costs less than a message. */
   private static final int MAX_BUNDLED_BYTES = 16 << 10;
 
+  /** These bytes of every worker delay a round at the hubs less than one more TLS handshake. */
+  private static final long HUB_BYTES_PER_MISSING_CONNECTION = 4 << 10;
+
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
   /** A missing message is requested again after between one and two of these intervals. */
@@ -49,6 +52,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private static final Duration REPEAT_INTERVAL_PER_WORKER = Duration.ofMillis(5);
 
   private static final byte[] NO_BYTES = {};
+
+  /** Takes the place of a payload that is sent directly. No other routed payload is empty. */
+  private static final ByteString DIRECT_MARKER = ByteString.EMPTY;
 
   private final ExchangeService service;
   private final Scheduler scheduler;
@@ -287,19 +293,25 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   /**
-   * Starts to connect to every worker if a round in which this one sends {@code roundBytes} will
-   * need that. The handshakes, and the search for routes around broken links, then overlap the
-   * computation before that round.
+   * Starts to open the connections for a round in which this worker sends {@code roundBytes}. The
+   * handshakes, and the search for routes around broken links, then overlap the computation before
+   * that round.
    */
   public void prepareConnections(long roundBytes) {
     if (needsDirectMessages(roundBytes, getWorkerCount())) {
-      FanOut.startCalls(
-          getWorkerCount() - 1, index -> sender.connectWorker(workers.getPeerIndex(index + 1)));
+      sender.connectWorkers(
+          IntStream.range(1, getWorkerCount()).mapToObj(workers::getPeerIndex).toList());
+    } else if (roundBytes > hubs.getMaxPayloadBytes()) {
+      router.connectReceivers();
     }
   }
 
-  void connectReceivers() {
+  void connectHubs() {
     hubs.connectReceivers();
+  }
+
+  /** Starts to open the connections for rounds that are too large for the hubs. */
+  void connectBundleReceivers() {
     router.connectReceivers();
   }
 
@@ -368,14 +380,22 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     for (int distance = 1; distance < slots.length; distance++) {
       int receiver = workers.getPeerIndex(distance);
       byte[] payload = encoded[distance];
-      if (payload.length > MAX_BUNDLED_BYTES) {
-        directCount++;
+      if (payload.length == 0) {
         continue;
       }
-      switch (payload.length == 0 ? Route.HUBS : smallRoute) {
-        case HUBS -> hubPayloads[receiver] = UnsafeByteOperations.unsafeWrap(payload);
-        case BUNDLES -> slots[distance] = UnsafeByteOperations.unsafeWrap(payload);
-        case DIRECT -> sender.sendMessage(receiver, roundTag, payload);
+      boolean isLarge = payload.length > MAX_BUNDLED_BYTES;
+      directCount += isLarge ? 1 : 0;
+      if (smallRoute == Route.DIRECT && !isLarge) {
+        sender.sendMessage(receiver, roundTag, payload);
+      }
+      ByteString routed =
+          isLarge || smallRoute == Route.DIRECT
+              ? DIRECT_MARKER
+              : UnsafeByteOperations.unsafeWrap(payload);
+      if (smallRoute == Route.BUNDLES) {
+        slots[distance] = routed;
+      } else {
+        hubPayloads[receiver] = routed;
       }
     }
     boolean usesBundles = smallRoute == Route.BUNDLES;
@@ -434,21 +454,26 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     if (byteCount <= hubs.getMaxPayloadBytes()) {
       return Route.HUBS;
     }
-    return router.getHopCount() > 1 ? Route.BUNDLES : Route.DIRECT;
+    if (router.getHopCount() == 1) {
+      return Route.DIRECT;
+    }
+    return byteCount <= HUB_BYTES_PER_MISSING_CONNECTION * router.countMissingConnections()
+        ? Route.HUBS
+        : Route.BUNDLES;
   }
 
-  /** Returns the payloads by sender. Those that neither router has arrive directly. */
+  /** Returns the payloads by sender, after the direct ones. Those that no router has are empty. */
   private ByteString[] receivePayloads(
       @Nullable ByteString[] hubPayloads, @Nullable ByteString[] slots) {
     var incoming = new ByteString[slots.length];
-    incoming[getWorkerIndex()] = ByteString.EMPTY;
+    Arrays.fill(incoming, ByteString.EMPTY);
     Map<Integer, CompletableFuture<byte[]>> directMessages = new HashMap<>();
     for (int distance = 1; distance < slots.length; distance++) {
       int peer = workers.getPeerIndex(-distance);
       ByteString payload = hubPayloads[peer] != null ? hubPayloads[peer] : slots[distance];
-      if (payload == null) {
+      if (DIRECT_MARKER.equals(payload)) {
         directMessages.put(peer, mailbox.receiveMessage(roundTag, peer));
-      } else {
+      } else if (payload != null) {
         incoming[peer] = payload;
       }
     }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * by {@link #COMPRESSED}.
  */
 final class PayloadCodec {
+  private static final byte[] NO_BYTES = {};
   private static final byte RAW = 0;
   private static final byte COMPRESSED = 1;
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
@@ -34,16 +35,28 @@ final class PayloadCodec {
 
   /**
    * Passes each encoded payload and its index to {@code sink}, on several threads and about in
-   * order, so that the first can be sent while the others are compressed.
+   * order, so that the first can be sent while the others are compressed. An array that is at
+   * consecutive indexes is encoded once.
    */
   void encodePayloads(byte[][] payloads, ObjIntConsumer<byte[]> sink) {
+    ObjIntConsumer<byte[]> runSink =
+        (encoded, start) -> {
+          for (int index = start;
+              index < payloads.length && payloads[index] == payloads[start];
+              index++) {
+            sink.accept(encoded, index);
+          }
+        };
     IntStream.Builder largeIndexes = IntStream.builder();
     for (int index = 0; index < payloads.length; index++) {
       byte[] payload = payloads[index];
+      if (index > 0 && payload == payloads[index - 1]) {
+        continue;
+      }
       if (usesNativeLibrary && payload.length >= MIN_COMPRESSED_BYTES) {
         largeIndexes.add(index);
       } else {
-        sink.accept(
+        runSink.accept(
             payload.length == 0 ? payload : appendMark(payload, payload.length, RAW), index);
       }
     }
@@ -56,7 +69,8 @@ final class PayloadCodec {
               byte[] payload = payloads[index];
               int maxLength = Math.toIntExact(Zstd.compressBound(payload.length));
               buffer = buffer.length < maxLength ? new byte[maxLength] : buffer;
-              sink.accept(appendMark(buffer, context.compress(buffer, payload), COMPRESSED), index);
+              runSink.accept(
+                  appendMark(buffer, context.compress(buffer, payload), COMPRESSED), index);
             }
           }
         });
@@ -68,7 +82,7 @@ final class PayloadCodec {
     IntStream.Builder compressedIndexes = IntStream.builder();
     for (int index = 0; index < encoded.length; index++) {
       int length = Math.max(0, encoded[index].size() - 1);
-      payloads[index] = encoded[index].substring(0, length).toByteArray();
+      payloads[index] = length == 0 ? NO_BYTES : encoded[index].substring(0, length).toByteArray();
       if (length > 0 && encoded[index].byteAt(length) == COMPRESSED) {
         compressedIndexes.add(index);
       }

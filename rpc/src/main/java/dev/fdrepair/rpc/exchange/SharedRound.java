@@ -1,12 +1,10 @@
 package dev.fdrepair.rpc.exchange;
 
 import com.google.common.primitives.ImmutableIntArray;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
 import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.proto.ExchangeBundle;
 import dev.fdrepair.rpc.proto.PartialReduction;
 import dev.fdrepair.rpc.proto.RoundTotals;
 import java.util.ArrayList;
@@ -70,48 +68,56 @@ final class SharedRound {
         reduction.getTotals());
   }
 
-  /** A host's message has the payloads by sender and then by receiver, or is empty if all are. */
+  /** Returns the message to each host. Consecutive hosts share that of a broadcast. */
   private byte[][] joinPayloads() {
     var messages = new byte[placement.getHostCount()][];
-    Arrays.setAll(
-        messages,
-        host -> {
-          ExchangeBundle.Builder bundle = ExchangeBundle.newBuilder();
-          boolean isEmpty = true;
-          for (int index = 0; host != hosts.getWorkerIndex() && index < inputs.size(); index++) {
-            for (int receiver : placement.getWorkers(host).toArray()) {
-              byte[] payload = inputs.get(index).outgoing[receiver];
-              bundle.addPayloads(UnsafeByteOperations.unsafeWrap(payload));
-              isEmpty &= payload.length == 0;
-            }
-          }
-          return isEmpty ? NO_BYTES : bundle.build().toByteArray();
-        });
+    for (int host = 0; host < messages.length; host++) {
+      byte[] message = host == hosts.getWorkerIndex() ? NO_BYTES : joinPayloads(host);
+      messages[host] =
+          host > 0 && Arrays.equals(message, messages[host - 1]) ? messages[host - 1] : message;
+    }
     return messages;
+  }
+
+  /** Returns a {@link PayloadBundle} that is ordered by sender and then by receiver. */
+  private byte[] joinPayloads(int host) {
+    ImmutableIntArray receivers = placement.getWorkers(host);
+    var bundle = new PayloadBundle();
+    for (int sender = 0; sender < inputs.size(); sender++) {
+      for (int receiver = 0; receiver < receivers.length(); receiver++) {
+        byte[] payload = inputs.get(sender).outgoing[receivers.get(receiver)];
+        if (payload.length > 0) {
+          bundle.addPayload(
+              UnsafeByteOperations.unsafeWrap(payload), sender * receivers.length() + receiver);
+        }
+      }
+    }
+    return bundle.toByteArray();
   }
 
   /** Returns the payloads by local worker and sender, and releases {@code messages}. */
   private byte[][][] splitPayloads(byte[][] messages) {
-    var incoming = new byte[inputs.size()][inputs.getFirst().outgoing.length][];
+    int localCount = inputs.size();
+    var incoming = new byte[localCount][inputs.getFirst().outgoing.length][];
+    if (messages.length == 0) {
+      return incoming;
+    }
+    for (int receiver = 0; receiver < localCount; receiver++) {
+      Arrays.fill(incoming[receiver], NO_BYTES);
+      for (int sender = 0; sender < localCount; sender++) {
+        incoming[receiver][localWorkers.get(sender)] =
+            inputs.get(sender).outgoing[localWorkers.get(receiver)];
+      }
+    }
     for (int host = 0; host < messages.length; host++) {
-      List<ByteString> payloads =
-          Messages.parseMessage(
-                  ExchangeBundle.parser(), UnsafeByteOperations.unsafeWrap(messages[host]))
-              .getPayloadsList();
-      messages[host] = NO_BYTES;
-      ImmutableIntArray senders = placement.getWorkers(host);
-      for (int sender = 0; sender < senders.length(); sender++) {
-        for (int receiver = 0; receiver < inputs.size(); receiver++) {
-          byte[] payload;
-          if (host == hosts.getWorkerIndex()) {
-            payload = inputs.get(sender).outgoing[localWorkers.get(receiver)];
-          } else if (payloads.isEmpty()) {
-            payload = NO_BYTES;
-          } else {
-            payload = payloads.get(sender * inputs.size() + receiver).toByteArray();
-          }
-          incoming[receiver][senders.get(sender)] = payload;
-        }
+      if (messages[host].length > 0) {
+        ImmutableIntArray senders = placement.getWorkers(host);
+        PayloadBundle.visitPayloads(
+            UnsafeByteOperations.unsafeWrap(messages[host]),
+            (payload, pair) ->
+                incoming[pair % localCount][senders.get(pair / localCount)] =
+                    payload.toByteArray());
+        messages[host] = NO_BYTES;
       }
     }
     return incoming;

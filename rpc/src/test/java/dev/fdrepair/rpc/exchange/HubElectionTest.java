@@ -8,6 +8,15 @@ import org.junit.jupiter.api.Test;
 
 class HubElectionTest {
   private final HubElection election = new HubElection(3);
+  private int missingConnectionCount;
+
+  @Test
+  void memberWithoutConnectionsReplacesOnlyAHubThatIsSecondsSlower() {
+    missingConnectionCount = 38;
+
+    assertThat(electHub(0, 900, 200, 150)).isZero();
+    assertThat(electHub(0, 2_000, 200, 150)).isEqualTo(2);
+  }
 
   @Test
   void slowHubYieldsToTheFastestMember() {
@@ -27,6 +36,8 @@ class HubElectionTest {
 
   private int electHub(int hub, long... busyMillis) {
     return election.electHub(
-        hub, LongStream.of(busyMillis).map(millis -> millis * 1_000_000).toArray());
+        hub,
+        LongStream.of(busyMillis).map(millis -> millis * 1_000_000).toArray(),
+        _ -> missingConnectionCount);
   }
 }

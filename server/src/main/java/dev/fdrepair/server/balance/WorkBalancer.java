@@ -14,6 +14,7 @@ import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Supplier;
 
@@ -43,6 +44,33 @@ public final class WorkBalancer {
    */
   public PartSurvey surveyParts(
       JobContext job, List<PartCopy> copies, boolean isLarge, long budgetBytes) {
+    return new PartSurvey(
+        gatherReports(job, List.of(createReport(job, copies, isLarge, budgetBytes))));
+  }
+
+  /**
+   * Like {@link #surveyParts}, but returns nothing unless a node has copies or is large. Every node
+   * gets every report, so the others withhold theirs until they learn that they are needed.
+   */
+  public Optional<PartSurvey> surveyPartsIfAny(
+      JobContext job, List<PartCopy> copies, boolean isLarge, long budgetBytes) {
+    List<PartReports.Report> reports =
+        gatherReports(
+            job,
+            isLarge || !copies.isEmpty()
+                ? List.of(createReport(job, copies, isLarge, budgetBytes))
+                : List.of());
+    if (reports.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        reports.size() == job.exchange().getWorkerCount()
+            ? new PartSurvey(reports)
+            : surveyParts(job, copies, isLarge, budgetBytes));
+  }
+
+  private PartReports.Report createReport(
+      JobContext job, List<PartCopy> copies, boolean isLarge, long budgetBytes) {
     NetworkExchange exchange = job.exchange();
     var report =
         PartReports.Report.newBuilder()
@@ -63,7 +91,7 @@ public final class WorkBalancer {
       report.putReplicaRanks(
           shard, replicas.contains(node) ? replicas.indexOf(node) : replicas.size());
     }
-    return gatherReports(exchange, report);
+    return report.build();
   }
 
   /** Returns the plan of this node's logical workers. */
@@ -73,13 +101,14 @@ public final class WorkBalancer {
     return placement.createPlan(job.exchange(), logLimits, hedges);
   }
 
-  private static PartSurvey gatherReports(
-      NetworkExchange exchange, PartReports.Report.Builder report) {
+  private static List<PartReports.Report> gatherReports(
+      JobContext job, List<PartReports.Report> localReports) {
     byte[] reports =
-        exchange.reduceForSetup(
-            PartReports.newBuilder().addReports(report).build().toByteArray(), Bytes::concat);
-    return new PartSurvey(
-        Messages.parseMessage(PartReports.parser(), UnsafeByteOperations.unsafeWrap(reports))
-            .getReportsList());
+        job.exchange()
+            .reduceForSetup(
+                PartReports.newBuilder().addAllReports(localReports).build().toByteArray(),
+                Bytes::concat);
+    return Messages.parseMessage(PartReports.parser(), UnsafeByteOperations.unsafeWrap(reports))
+        .getReportsList();
   }
 }

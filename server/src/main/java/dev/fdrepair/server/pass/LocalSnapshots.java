@@ -187,6 +187,11 @@ public final class LocalSnapshots {
     return balancer.surveyParts(job, copies, isLarge, memoryBudgetBytes);
   }
 
+  /** See {@link WorkBalancer#surveyPartsIfAny}. */
+  Optional<PartSurvey> surveyPartsIfAny(JobContext job, List<PartCopy> copies, boolean isLarge) {
+    return balancer.surveyPartsIfAny(job, copies, isLarge, memoryBudgetBytes);
+  }
+
   /**
    * Calls {@code reader} on a logical worker for each part that this node runs, and returns the
    * combination of all nodes' results, unless it runs none. Every worker calls it.

@@ -83,20 +83,20 @@ public final class RepairWorker {
     if (!parameters.getHasOneWorkerPerNode()) {
       List<PartCopy> copies =
           parameters.getOptions().getFull() ? List.of() : lease.describeCopies();
-      PartSurvey survey =
-          snapshots.surveyParts(
+      Optional<PartSurvey> survey =
+          snapshots.surveyPartsIfAny(
               job,
               copies,
               isWorthBalancing(parameters, assignedParts, !copies.isEmpty(), job.cancellation()));
       if (!EngineOptions.usesCpuShares(parameters.getOptions())) {
-        survey = survey.withoutCpuShares();
+        survey = survey.map(PartSurvey::withoutCpuShares);
       }
-      Optional<PartPlacement> placement = survey.placeIndex();
+      Optional<PartPlacement> placement = survey.flatMap(PartSurvey::placeIndex);
       if (placement.isPresent()) {
         return repairIndexedParts(job, parameters, placement.get(), lease);
       }
-      if (survey.isLarge()) {
-        return repairParts(job, parameters, survey.placeNewParts(input.getSeed()), _ -> null);
+      if (survey.isPresent() && survey.get().isLarge()) {
+        return repairParts(job, parameters, survey.get().placeNewParts(input.getSeed()), _ -> null);
       }
     }
     return Optional.of(

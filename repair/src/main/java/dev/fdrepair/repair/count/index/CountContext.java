@@ -38,6 +38,14 @@ public record CountContext(
     return maxWorkerRowCount > options.memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_ROW;
   }
 
+  /**
+   * Whether the table has fewer rows than there are pairs of workers. A round then costs more than
+   * the work or the bytes that it could save. It is equal on all workers.
+   */
+  public boolean isTableSparse() {
+    return tableRowCount < (long) getWorkerCount() * getWorkerCount();
+  }
+
   public CountContext withSlabs(SlabPool otherSlabs) {
     return new CountContext(
         table,

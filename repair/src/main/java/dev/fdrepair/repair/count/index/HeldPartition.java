@@ -90,6 +90,9 @@ final class HeldPartition {
           firstEntriesByOwner[owner + 1] = end;
           if (end > start) {
             writeEntries(buffers, owner, start, end);
+            if (context.isTableSparse()) {
+              writeFingerprints(buffers.writer, owner);
+            }
           }
         });
   }
@@ -116,11 +119,7 @@ final class HeldPartition {
         verdicts.length,
         owner -> {
           if (verdicts[owner].hasRemaining()) {
-            for (int entry = firstEntriesByOwner[owner];
-                entry < firstEntriesByOwner[owner + 1];
-                entry++) {
-              buffers.writer.writeLong(fingerprints.getLong(entry));
-            }
+            writeFingerprints(buffers.writer, owner);
           }
         });
   }
@@ -191,6 +190,12 @@ final class HeldPartition {
     int end = entryStarts.getInt(entry + 1);
     for (int index = entryStarts.getInt(entry); index < end; index++) {
       visitor.accept(sources.getInt(index));
+    }
+  }
+
+  private void writeFingerprints(BitWriter writer, int owner) {
+    for (int entry = firstEntriesByOwner[owner]; entry < firstEntriesByOwner[owner + 1]; entry++) {
+      writer.writeLong(fingerprints.getLong(entry));
     }
   }
 

@@ -80,11 +80,7 @@ final class IndexRounds {
   /** Returns the index of each of {@code outputs}, and releases their records. Collective. */
   List<KeyIndex> buildIndexes(List<ScanOutput> outputs) {
     timer.finishStep("scan");
-    long[] recordCounts =
-        context
-            .exchange()
-            .reduceLongs(
-                outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
+    long[] recordCounts = findMaxRecordCounts(outputs);
     timer.finishStep("slower scans");
     List<KeyIndex> indexes = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
@@ -109,6 +105,16 @@ final class IndexRounds {
     freeBuffers.clear();
     indexes.forEach(KeyIndex::numberVariants);
     return indexes;
+  }
+
+  /** Returns the most records that any worker has in each output, or an upper bound. Collective. */
+  private long[] findMaxRecordCounts(List<ScanOutput> outputs) {
+    if (context.isTableSparse()) {
+      return outputs.stream().mapToLong(_ -> context.maxWorkerRowCount()).toArray();
+    }
+    return context
+        .exchange()
+        .reduceLongs(outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
   }
 
   /** Returns the representatives that each of {@code duplicateIndexes} has chosen. */
@@ -192,19 +198,9 @@ final class IndexRounds {
                 partition
                     .getOwnedPart()
                     .groupEntries(entries.openStreams(position), null, buffers, indexStore));
-    StreamRound checksums =
-        runRound(
-            "checksums",
-            batch,
-            (partition, position, buffers) ->
-                partition.getHeldPart().sendChecksums(replies.openStreams(position), buffers));
-    StreamRound verdicts =
-        runRound(
-            "checksums",
-            batch,
-            (partition, position, buffers) ->
-                partition.getOwnedPart().sendVerdict(checksums.openStreams(position), buffers));
-    StreamRound corrections = verdicts.isEmpty() ? null : correctVariants(batch, entries, verdicts);
+    // The entries of a sparse table have their whole fingerprints, so the replies are final.
+    StreamRound corrections =
+        context.isTableSparse() ? replies : verifyVariants(batch, entries, replies);
     List<StoredArray> parts =
         mapPartitions(
             batch,
@@ -218,6 +214,24 @@ final class IndexRounds {
       representativeParts.put(batch.get(position).index, parts.get(position));
     }
     encoded.fingerprintStore.releaseArrays();
+  }
+
+  /** Returns the corrections, or null if the short fingerprints have told all variants apart. */
+  private @Nullable StreamRound verifyVariants(
+      List<Partition> batch, StreamRound entries, StreamRound replies) {
+    StreamRound checksums =
+        runRound(
+            "checksums",
+            batch,
+            (partition, position, buffers) ->
+                partition.getHeldPart().sendChecksums(replies.openStreams(position), buffers));
+    StreamRound verdicts =
+        runRound(
+            "checksums",
+            batch,
+            (partition, position, buffers) ->
+                partition.getOwnedPart().sendVerdict(checksums.openStreams(position), buffers));
+    return verdicts.isEmpty() ? null : correctVariants(batch, entries, verdicts);
   }
 
   private StreamRound correctVariants(

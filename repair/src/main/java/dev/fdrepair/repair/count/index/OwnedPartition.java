@@ -30,6 +30,10 @@ final class OwnedPartition {
   private final IndexSpec spec;
   private final IndexLayout layout;
   private final int partition;
+
+  /** Whether the whole fingerprints follow the entries in the streams of round 1. */
+  private final boolean hasEarlyFingerprints;
+
   private final long firstPrefix;
   private final long prefixCount;
   private final int[] firstEntriesByHolder;
@@ -55,6 +59,7 @@ final class OwnedPartition {
     this.spec = spec;
     this.layout = layout;
     this.partition = partition;
+    hasEarlyFingerprints = context.isTableSparse();
     firstPrefix = layout.getFirstPrefix(context, context.getWorkerIndex());
     prefixCount = layout.countPrefixes(context, context.getWorkerIndex());
     firstEntriesByHolder = new int[context.getWorkerCount() + 1];
@@ -102,7 +107,7 @@ final class OwnedPartition {
     if (fingerprints != null && !needsFingerprints) {
       return StreamRound.Streams.writeStreams(buffers.writer, entries.length, _ -> {});
     }
-    readEntries(entries, fingerprints, buffers);
+    readEntries(entries, hasEarlyFingerprints ? entries : fingerprints, buffers);
     RecordSorter sorter = buffers.sorter;
     sorter.groupRecords(0, IndexLayout.countBits(prefixCount));
     int entryCount = sorter.getRecordCount();

@@ -10,9 +10,14 @@ import java.util.function.IntConsumer;
 
 /**
  * One round that carries a bit stream for each partition, sender and receiver. A message is the
- * streams as byte strings, and then padding. Immutable once it has been received.
+ * streams as byte strings, or is empty if all of them are. Immutable once it has been received.
  */
 final class StreamRound {
+  /** The receiver pads a shorter message. The sender pads any other, which saves a copy. */
+  private static final int MIN_PADDED_BYTES = 1 << 10;
+
+  private static final byte[] NO_BYTES = {};
+
   private final byte[][] messages;
 
   /** By sender and partition, the offset of the stream's length in the message. */
@@ -43,12 +48,16 @@ final class StreamRound {
         .runInParallel(
             outgoing.length, worker -> outgoing[worker] = buildMessage(streamsByPartition, worker));
     byte[][] incoming = context.exchange().exchangeAll(outgoing);
-    messages = incoming;
+    byte[] emptyStreams = new byte[streamsByPartition.size() + BitReader.PADDING_BYTES];
+    messages = new byte[incoming.length][];
+    Arrays.setAll(
+        messages,
+        sender -> incoming[sender].length == 0 ? emptyStreams : padMessage(incoming[sender]));
     offsets =
         context
             .scheduler()
             .mapInParallel(
-                Arrays.asList(incoming), message -> findOffsets(message, streamsByPartition.size()))
+                Arrays.asList(messages), message -> findOffsets(message, streamsByPartition.size()))
             .toArray(int[][]::new);
   }
 
@@ -71,13 +80,23 @@ final class StreamRound {
         .allMatch(message -> message.length == offsets[0].length + BitReader.PADDING_BYTES);
   }
 
+  private static byte[] padMessage(byte[] message) {
+    return message.length < MIN_PADDED_BYTES
+        ? Arrays.copyOf(message, message.length + BitReader.PADDING_BYTES)
+        : message;
+  }
+
   private static byte[] buildMessage(List<Streams> streamsByPartition, int worker) {
-    int length = BitReader.PADDING_BYTES;
+    int length = 0;
     for (Streams streams : streamsByPartition) {
       int streamLength = streams.getLength(worker);
       length = Math.addExact(length, MessageWriter.getVarintLength(streamLength) + streamLength);
     }
-    var message = new MessageWriter(length);
+    if (length == streamsByPartition.size()) {
+      return NO_BYTES;
+    }
+    var message =
+        new MessageWriter(length < MIN_PADDED_BYTES ? length : length + BitReader.PADDING_BYTES);
     for (Streams streams : streamsByPartition) {
       message.writeVarint(streams.getLength(worker));
       message.writeRawBytes(streams.bytes, streams.starts[worker], streams.getLength(worker));
