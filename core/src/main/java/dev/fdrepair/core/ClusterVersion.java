@@ -194,6 +194,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether a coordinator may start, poll and release a job's workers through delegates. */
+  public boolean delegatesJobCalls() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a table's history of loads may use the space that those of the others leave. */
   public boolean sharesLoadHistoryByUse() {
     return isAtLeast(V9);

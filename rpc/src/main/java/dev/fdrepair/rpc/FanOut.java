@@ -1,44 +1,56 @@
 package dev.fdrepair.rpc;
 
 import dev.fdrepair.core.env.Futures;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Starts numbered calls in order, with a bounded number in flight. A call may open a connection,
- * and a thousand simultaneous TLS handshakes would delay the node's Raft heartbeats for seconds.
+ * Starts calls in order, with a bounded number in flight. A call may open a connection, and a
+ * thousand simultaneous TLS handshakes would delay the node's Raft heartbeats for seconds.
  * Thread-safe.
  */
 public final class FanOut {
-  static final int MAX_CALLS_IN_FLIGHT = 32;
+  public static final int MAX_CALLS_IN_FLIGHT = 32;
 
-  private final int callCount;
-  private final IntFunction<CompletableFuture<?>> call;
-  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final Queue<Supplier<CompletableFuture<?>>> queuedCalls = new ArrayDeque<>();
+  private int inFlightCount;
 
-  private FanOut(int callCount, IntFunction<CompletableFuture<?>> call) {
-    this.callCount = callCount;
-    this.call = call;
+  /** Submits the calls with the indexes below {@code callCount} to a new instance. */
+  public static void startCalls(int callCount, IntFunction<CompletableFuture<?>> call) {
+    var fanOut = new FanOut();
+    IntStream.range(0, callCount).forEach(index -> fanOut.submitCall(() -> call.apply(index)));
   }
 
   /** Returns at once. Each call that ends, with any result, starts the next one. */
-  public static void startCalls(int callCount, IntFunction<CompletableFuture<?>> call) {
-    var fanOut = new FanOut(callCount, call);
-    for (int count = 0; count < MAX_CALLS_IN_FLIGHT; count++) {
-      fanOut.startNextCall();
+  public void submitCall(Supplier<CompletableFuture<?>> call) {
+    synchronized (this) {
+      queuedCalls.add(call);
+      if (inFlightCount == MAX_CALLS_IN_FLIGHT) {
+        return;
+      }
+      inFlightCount++;
     }
+    startNextCall();
   }
 
   private void startNextCall() {
-    for (int index = nextIndex.getAndIncrement();
-        index < callCount;
-        index = nextIndex.getAndIncrement()) {
-      CompletableFuture<?> response = call.apply(index);
+    for (var call = takeCall(); call != null; call = takeCall()) {
+      CompletableFuture<?> response = call.get();
       if (!response.isDone()) {
         Futures.onCompletion(response, (_, _) -> startNextCall());
         return;
       }
     }
+  }
+
+  /** Returns the next call, or else frees the caller's slot. */
+  private synchronized @Nullable Supplier<CompletableFuture<?>> takeCall() {
+    inFlightCount -= queuedCalls.isEmpty() ? 1 : 0;
+    return queuedCalls.poll();
   }
 }

@@ -35,14 +35,14 @@ final class PayloadCodec {
 
   /**
    * Passes each encoded payload and its index to {@code sink}, on several threads and about in
-   * order, so that the first can be sent while the others are compressed. An array that is at
-   * consecutive indexes is encoded once.
+   * order, so that the first can be sent while the others are compressed. Equal payloads at
+   * consecutive indexes are encoded once.
    */
   void encodePayloads(byte[][] payloads, ObjIntConsumer<byte[]> sink) {
     ObjIntConsumer<byte[]> runSink =
         (encoded, start) -> {
           for (int index = start;
-              index < payloads.length && payloads[index] == payloads[start];
+              index < payloads.length && Arrays.equals(payloads[index], payloads[start]);
               index++) {
             sink.accept(encoded, index);
           }
@@ -50,7 +50,7 @@ final class PayloadCodec {
     IntStream.Builder largeIndexes = IntStream.builder();
     for (int index = 0; index < payloads.length; index++) {
       byte[] payload = payloads[index];
-      if (index > 0 && payload == payloads[index - 1]) {
+      if (index > 0 && Arrays.equals(payload, payloads[index - 1])) {
         continue;
       }
       if (usesNativeLibrary && payload.length >= MIN_COMPRESSED_BYTES) {

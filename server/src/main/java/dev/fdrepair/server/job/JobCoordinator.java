@@ -15,6 +15,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.NodeLiveness;
 import dev.fdrepair.server.job.ShardAssignment.Assignment;
+import dev.fdrepair.server.job.proto.FinishRequest;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerOutput;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +54,7 @@ public final class JobCoordinator {
   private final Transport transport;
   private final Supplier<ShardMap> shardMaps;
   private final int nodeId;
+  private final JobDelegates delegates;
   private final JobAdmission admission = new JobAdmission();
   private final FullNodes fullNodes = new FullNodes();
   private final SlowdownJudge slowdownJudge = new SlowdownJudge();
@@ -63,9 +66,11 @@ public final class JobCoordinator {
     this.transport = transport;
     this.shardMaps = shardMaps;
     this.nodeId = nodeId;
+    delegates = new JobDelegates(transport);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
+    delegates.registerHandlers(dispatcher);
     dispatcher.register(
         JobMethods.REPORT_UNREACHABLE,
         report -> {
@@ -106,14 +111,7 @@ public final class JobCoordinator {
             .setParameters(parameters.toByteString())
             .build();
     JobMonitor job = createMonitor(type, sharedRequest, attempt);
-    List<WorkerMonitor> monitors = job.getMonitors();
-    List<List<Integer>> shards = List.copyOf(shardsByNode.values());
-    FanOut.startCalls(
-        monitors.size(),
-        index ->
-            monitors
-                .get(index)
-                .startWorker(sharedRequest.toBuilder().addAllShards(shards.get(index)).build()));
+    new WorkerLauncher(delegates, sharedRequest, shardsByNode, job.getMonitors()).startWorkers();
     return awaitWorkers(type, job, attempt);
   }
 
@@ -217,11 +215,8 @@ public final class JobCoordinator {
       monitors.stream()
           .filter(monitor -> !monitor.getOutput().isDone())
           .forEach(monitor -> monitor.cancelWorker(slowdowns.get(monitor.getNodeId())));
-      List<WorkerTraffic> traffic =
-          cancellation.awaitAll(
-              ended.stream()
-                  .map(monitor -> monitor.finishWorker(slowdowns.get(monitor.getNodeId())))
-                  .toList());
+      outputs.keySet().forEach(node -> attempt.leadership().getLiveness().setTimeoutCount(node, 0));
+      List<WorkerTraffic> traffic = finishWorkers(ended, slowdowns, cancellation);
       return JobResult.combineOutputs(type.resultParser(), List.copyOf(outputs.values()), traffic);
     } catch (FdRepairException failure) {
       job.getEnd().cancel(false);
@@ -239,6 +234,39 @@ public final class JobCoordinator {
     } finally {
       monitorsByJob.remove(attempt.getJobId(), job);
     }
+  }
+
+  /** Releases the workers of {@code monitors}, which have outputs, and returns their traffic. */
+  private List<WorkerTraffic> finishWorkers(
+      List<WorkerMonitor> monitors, Map<Integer, Double> slowdowns, Cancellation cancellation) {
+    Function<WorkerMonitor, CompletableFuture<WorkerTraffic>> directCall =
+        monitor -> monitor.finishWorker(slowdowns.get(monitor.getNodeId()));
+    if (!JobDelegates.areWorthwhile(monitors.size())) {
+      return cancellation.awaitAll(monitors.stream().map(directCall).toList());
+    }
+    for (List<WorkerMonitor> group : JobDelegates.partitionWorkers(monitors)) {
+      Map<Integer, FinishRequest> requests = new TreeMap<>();
+      for (WorkerMonitor monitor : group) {
+        int node = monitor.getNodeId();
+        requests.put(node, monitor.createFinishRequest(slowdowns.get(node)));
+      }
+      Futures.logFailure(
+          "The release of a group of workers",
+          delegates
+              .callWorkers(
+                  group.getLast().getNodeId(),
+                  JobMethods.FINISH,
+                  FinishRequest.getDefaultInstance(),
+                  requests,
+                  Duration.ZERO)
+              .thenCompose(responses ->
+                  Futures.collectResults(
+                      group.stream()
+                          .filter(monitor -> !responses.containsKey(monitor.getNodeId()))
+                          .map(directCall)
+                          .toList())));
+    }
+    return monitors.stream().map(monitor -> monitor.getOutput().resultNow().getTraffic()).toList();
   }
 
   /**

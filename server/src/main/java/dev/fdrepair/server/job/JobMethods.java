@@ -7,6 +7,8 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.exchange.Membership;
+import dev.fdrepair.server.job.proto.DelegatedCalls;
+import dev.fdrepair.server.job.proto.DelegatedResponses;
 import dev.fdrepair.server.job.proto.FinishRequest;
 import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
@@ -49,6 +51,10 @@ final class JobMethods {
   /** Sent to the coordinator, without a response, for as long as it is true. */
   static final Method<UnreachableHost, Empty> REPORT_UNREACHABLE =
       defineMethod("job.reportUnreachable", UnreachableHost.parser(), Empty.parser());
+
+  /** See {@link JobDelegates}. */
+  static final Method<DelegatedCalls, DelegatedResponses> DELEGATE =
+      defineMethod("job.delegate", DelegatedCalls.parser(), DelegatedResponses.parser());
 
   private JobMethods() {}
 

@@ -46,7 +46,7 @@ final class WorkerMonitor {
   private static final Duration MIN_RESPONSE_TIMEOUT = Duration.ofMillis(1_500);
 
   /** The hold time of most polls, which keeps the coordinator's load low. */
-  private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
+  static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
@@ -74,6 +74,7 @@ final class WorkerMonitor {
   private boolean wasRefused;
   private volatile boolean isHostSilent;
   private volatile boolean isNodeLost;
+  private volatile boolean isWorkerCancelled;
 
   /** What a job's monitors share. */
   record Context(
@@ -161,8 +162,16 @@ final class WorkerMonitor {
 
   /** Also tells the node its {@link Slowdown}. */
   void cancelWorker(@Nullable Double slowdownFactor) {
+    isWorkerCancelled = true;
     stopPolling();
     context.transport().send(nodeId, JobMethods.FINISH, createFinishRequest(slowdownFactor));
+  }
+
+  /** Does nothing unless {@link #cancelWorker} has been called. */
+  void repeatCancellation() {
+    if (isWorkerCancelled) {
+      cancelWorker();
+    }
   }
 
   /** Stops the worker, waits for its end, and yields the damage that it found in what it read. */
@@ -182,7 +191,6 @@ final class WorkerMonitor {
 
   /** Releases a worker that has delivered its output, and yields its traffic if that is known. */
   CompletableFuture<WorkerTraffic> finishWorker(@Nullable Double slowdownFactor) {
-    context.liveness().setTimeoutCount(nodeId, 0);
     CompletableFuture<WorkerTraffic> response =
         context
             .transport()
@@ -218,7 +226,7 @@ final class WorkerMonitor {
     return response;
   }
 
-  private FinishRequest createFinishRequest(@Nullable Double slowdownFactor) {
+  FinishRequest createFinishRequest(@Nullable Double slowdownFactor) {
     FinishRequest.Builder request = FinishRequest.newBuilder().setJobId(jobId.getId());
     if (slowdownFactor != null) {
       request.setSlowdownFactor(slowdownFactor.floatValue());
@@ -226,7 +234,7 @@ final class WorkerMonitor {
     return request.build();
   }
 
-  private PollRequest createPoll(Duration pollHoldTime) {
+  PollRequest createPoll(Duration pollHoldTime) {
     return PollRequest.newBuilder()
         .setJobId(jobId.getId())
         .setCoordinatorNode(context.coordinatorNode())
@@ -316,11 +324,8 @@ final class WorkerMonitor {
   private void handleStatus(WorkerStatus status) {
     unacknowledgedRequest = null;
     recordResponse();
-    if (status.hasOutput()) {
-      output.complete(status.getOutput());
-    } else if (status.hasFailure()) {
-      isNodeLost = status.getFailure().getIsNodeLost();
-      output.completeExceptionally(recordWorkerFailure(status.getFailure()));
+    if (status.hasOutput() || status.hasFailure()) {
+      recordEnd(status);
     } else {
       if (!output.isDone()) {
         progressListener.accept(Phase.valueOf(status.getPhase()));
@@ -330,6 +335,16 @@ final class WorkerMonitor {
         context.job().rejoinNodes();
       }
       pollWorker(holdTime);
+    }
+  }
+
+  /** Takes the final {@code status} of the worker, which has an output or a failure. */
+  void recordEnd(WorkerStatus status) {
+    if (status.hasOutput()) {
+      output.complete(status.getOutput());
+    } else {
+      isNodeLost = status.getFailure().getIsNodeLost();
+      output.completeExceptionally(recordWorkerFailure(status.getFailure()));
     }
   }
 
