@@ -19,6 +19,12 @@ public final class Slowdown {
   /** The nodes that take over have 1.5 times the work, and some of those are slow too. */
   static final double MIN_SLOW_FACTOR = 2.25;
 
+  /**
+   * A warm-up makes a job take up to about so many times as long. It cannot rule out a verdict,
+   * because the slowest machines are the last to complete theirs.
+   */
+  private static final double WARM_UP_FACTOR = 1.75;
+
   /** On shared hosts, most slow machines stay so for longer; see journal/design/hedging.md. */
   static final Duration HOLD_TIME = Duration.ofMinutes(15);
 
@@ -32,7 +38,7 @@ public final class Slowdown {
     this.scheduler = scheduler;
   }
 
-  /** A job that starts while {@code detector} is true says little about the machine. */
+  /** A job that starts while {@code detector} is true overstates how slow the machine is. */
   public void setWarmUpDetector(BooleanSupplier detector) {
     warmUpDetector = detector;
   }
@@ -53,7 +59,9 @@ public final class Slowdown {
         : 1;
   }
 
-  public void recordFactor(double factor) {
+  /** {@code wasWarmingUp} is the result of {@link #isWarmingUp} at the start of the job. */
+  public void recordFactor(double measuredFactor, boolean wasWarmingUp) {
+    double factor = wasWarmingUp ? measuredFactor / WARM_UP_FACTOR : measuredFactor;
     if (factor >= MIN_SLOW_FACTOR) {
       LOGGER.info(
           "This node has taken {} times as long as most for a job, and hands over its leaders for {} minutes",

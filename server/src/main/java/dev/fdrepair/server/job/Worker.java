@@ -114,7 +114,23 @@ final class Worker {
 
   /** Whether the job's times say something about this node's machine. */
   boolean showsSpeed() {
-    return !isWarmingUp && (request.getShardsCount() > 0 || finishedShardCount.get() > 0);
+    return request.getShardsCount() > 0 || finishedShardCount.get() > 0;
+  }
+
+  /** Whether the node was in its warm-up when the job started. */
+  boolean isWarmingUp() {
+    return isWarmingUp;
+  }
+
+  /**
+   * Returns the shards to which the busy time is due. A logical worker that has moved during the
+   * job has taken time here too, unlike one that has started on another node.
+   */
+  private int countProcessedShards() {
+    int count = finishedShardCount.get();
+    return count == 0 || membership.getEpoch() == 0
+        ? count
+        : Math.max(count, request.getShardsCount());
   }
 
   WorkerOutput runFunction(BiFunction<JobContext, ByteString, Optional<ByteString>> function) {
@@ -144,10 +160,7 @@ final class Worker {
     return output
         .addAllPhases(phases)
         .setTraffic(measureTraffic())
-        .setShardCount(
-            finishedShardCount.get() == 0
-                ? 0
-                : Math.max(finishedShardCount.get(), request.getShardsCount()))
+        .setShardCount(countProcessedShards())
         .addAllSpareNodes(exchange.listSpareNodes())
         .setIsWhole(exchange.hasLogicalWorkers())
         .build();

@@ -279,7 +279,7 @@ public final class WorkerService {
   private synchronized WorkerTraffic finishJob(FinishRequest request) {
     Worker worker = workers.get(request.getJobId());
     if (request.hasSlowdownFactor() && worker != null && worker.showsSpeed()) {
-      slowdown.recordFactor(request.getSlowdownFactor());
+      slowdown.recordFactor(request.getSlowdownFactor(), worker.isWarmingUp());
     }
     return finishWorker(request.getJobId());
   }

@@ -48,6 +48,16 @@ class SlowdownTest {
     assertThat(listNodesWithoutLeaders()).isEmpty();
   }
 
+  /** The simulator runs a node's workers side by side, so only the time per shard shows that. */
+  @Test
+  void nodeThatIsAsLateWithOneWorkerAsOthersWithTwoHandsOverItsLeaders() {
+    fixture.setCpuShares(node -> node == 4 ? 0.4 : 0.8);
+
+    var _ = runPass(Map.of(4, 400), false);
+
+    assertThat(listNodesWithoutLeaders()).containsExactly(4);
+  }
+
   @Test
   void nodeAtHalfOfTheSpeedKeepsItsLeaders() {
     var _ = runPass(Map.of(4, 400), false);
