@@ -7,8 +7,8 @@
 **Cause.** Both writers store a plain Parquet type, and put its meaning only into the footer's Arrow schema, which the reader used only for durations.
 
 **Fix.** `ArrowConversion` converts such a column's text when it is read, and back when `run` writes it. A refusal would have been simpler, but would have stopped `run` on files in which no rule concerns
-the column. The texts were compared with those of pandas 3.0.6, and the byte order with files of Polars 1.44.2. Inside a list or a struct, the values keep the text of their Parquet type.
+the column. The texts were compared with those of pandas 3.0.6, and the byte order with files of Polars 1.44.2. The first fix left the values inside a list or a struct as they were; `NestedConversion` now converts those in the JSON.
 
 **Cost.** A table that an earlier release has loaded has the former text.
 
-**Test.** `ParquetFileTest.pandasPeriodIsReadAndWrittenAsItsText` and `polarsInt128IsReadAndWrittenAsANumber`.
+**Test.** `ParquetFileTest.pandasPeriodIsReadAndWrittenAsItsText` and `polarsInt128*`.

@@ -27,10 +27,14 @@ public record ArrowConversion(UnaryOperator<String> formatter, UnaryOperator<Str
 
   /** Whether {@code type} can need a conversion. That is cheaper to test than its Arrow field. */
   static boolean canApplyTo(Type type) {
-    return isInt128Storage(type) || isPeriodStorage(type);
+    return NestedConversion.streamLeaves(type)
+        .anyMatch(leaf -> isInt128Storage(leaf) || isPeriodStorage(leaf));
   }
 
   public static Optional<ArrowConversion> findConversion(Field field, Type type) {
+    if (!type.isPrimitive()) {
+      return NestedConversion.findConversion(field, type);
+    }
     if (field.getType() instanceof ArrowType.Int integer
         && integer.getBitWidth() == INT128_BITS
         && isInt128Storage(type)) {

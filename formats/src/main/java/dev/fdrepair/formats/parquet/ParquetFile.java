@@ -11,6 +11,7 @@ import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.TableFile;
@@ -177,18 +178,21 @@ public final class ParquetFile implements TableFile {
   }
 
   private ParquetCodec convertCodec(int column, ParquetCodec codec) {
+    return getType(column).isPrimitive()
+        ? findConversion(column).map(conversion -> conversion.convertCodec(codec)).orElse(codec)
+        : codec;
+  }
+
+  private Optional<ArrowConversion> findConversion(int column) {
     Type type = getType(column);
     if (!ArrowConversion.canApplyTo(type)) {
-      return codec;
+      return Optional.empty();
     }
     try {
-      return findArrowField(column)
-          .flatMap(field -> ArrowConversion.findConversion(field, type))
-          .map(conversion -> conversion.convertCodec(codec))
-          .orElse(codec);
+      return findArrowField(column).flatMap(field -> ArrowConversion.findConversion(field, type));
     } catch (FdRepairException _) {
       // A Parquet file is complete without its Arrow schema, which may have types of a later Arrow.
-      return codec;
+      return Optional.empty();
     }
   }
 
@@ -230,7 +234,7 @@ public final class ParquetFile implements TableFile {
       List<FieldReader> columns = openColumns(group, footer.getFileMetaData());
       for (long end = rowNumber + group.getRowCount(); rowNumber < end; rowNumber++) {
         for (FieldReader column : columns) {
-          row.addCell(column.field.readCell(column.leaves));
+          row.addCell(column.readCell());
         }
         row.emitRow(sink, rowNumber);
       }
@@ -328,13 +332,23 @@ public final class ParquetFile implements TableFile {
                       type));
       columns.add(
           new FieldReader(
-              field, List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount()))));
+              field,
+              List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount())),
+              getType(column).isPrimitive() ? null : findConversion(column).orElse(null)));
       leafIndex += field.getLeafCount();
     }
     return columns;
   }
 
-  private record FieldReader(ParquetField field, List<ColumnReader> leaves) {}
+  private record FieldReader(
+      ParquetField field, List<ColumnReader> leaves, @Nullable ArrowConversion nestedConversion) {
+    @Nullable Value readCell() throws IOException {
+      Value cell = field.readCell(leaves);
+      return cell == null || nestedConversion == null
+          ? cell
+          : Value.of(nestedConversion.formatter().apply(cell.toString()));
+    }
+  }
 
   /** Skips the pages without values, from which the library would try to read one. */
   private record NonEmptyPageStore(PageReadStore group) implements PageReadStore {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
@@ -525,6 +526,40 @@ class ParquetFileTest {
     assertThat(readRows(file).getLast()).containsExactly(text);
     assertThat(readRows(replaceCells(text)).getLast()).containsExactly(text);
     assertThatThrownBy(() -> replaceCells("9".repeat(39))).hasMessageContaining("does not fit");
+  }
+
+  @Test
+  void polarsInt128InsideAListOfStructsIsReadAndWrittenAsANumber() throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            """
+            message table { optional group v (LIST) { repeated group list { optional group element {
+              optional double ratio; optional fixed_len_byte_array(16) amount; } } } }
+            """);
+    Path plainFile = directory.resolve("plain");
+    try (RowWriter writer = ParquetFormat.createTypedWriter(plainFile, schema.getFields(), 1024)) {
+      writer.writeRow(
+          List.of(
+              Value.of(
+                  "[{\"ratio\":1.0E-300,\"amount\":\"\\\\xf4" + "ff".repeat(15) + "\"},null]")));
+    }
+    List<Field> structFields =
+        List.of(
+            Field.nullable("ratio", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)),
+            Field.nullable("amount", new ArrowType.Int(128, true)));
+    var element = new Field("element", FieldType.nullable(ArrowType.Struct.INSTANCE), structFields);
+    var field = new Field("v", FieldType.nullable(ArrowType.LargeList.INSTANCE), List.of(element));
+    Path file = directory.resolve("a.parquet");
+    try (ParquetFileWriter writer = createParquetWriter(file, schema)) {
+      writer.start();
+      writer.appendFile(new LocalInputFile(plainFile));
+      writer.end(
+          Map.of(ArrowSchemas.METADATA_KEY, ArrowSchemas.encodeSchema(List.of(field), Map.of())));
+    }
+    String text = "[{\"ratio\":1.0E-300,\"amount\":-12},null]";
+
+    assertThat(readRows(file).getLast()).containsExactly(text);
+    assertThat(readRows(replaceCells(text)).getLast()).containsExactly(text);
   }
 
   @Test
