@@ -16,7 +16,11 @@
 The tester of this fix found three more: a load that had changed only the column of a `where` clause, a value that had won by the load's time under `prefer latest` although it had a majority anyway, and a voter whose
 value of over 512 bytes its history had forgotten. The request now names those columns, a time needs no lead, and the log supplies the long value (`LoadUndoTest.revertsWhatAConditionOrATimeHasCaused` and
 `revertsALongValueWhoseVotersALaterPassHasRewritten`). A history also forgets a fourth change, so such a voter counts with its current cells and those of its earliest snapshot too
-(`revertsASpreadValueAfterManyChangesOfItsVoters`); clients' edits beyond the snapshots [are unknown](load-undo-miscounts-missing-voters.md). The weights of `trust` are still not in a vote's counts.
+(`revertsASpreadValueAfterManyChangesOfItsVoters`); clients' edits beyond the snapshots [are unknown](load-undo-miscounts-missing-voters.md).
+
+Two leads of those testers were real too. Under `merge`, a loaded value won a tie in the group to which the same pass moved its row, and stayed if the undo of a later load had reverted that move, or had restored the row: neither history had that group any more.
+The logs now supply it (`ChainedRulesUndoTest.undoRestoresTheLastMergedTable`; 2 of 16 seeds had shown it). And a vote's counts have no weights. The column of a `trust` line now is an input like that of a `where`, and the lead is
+reduced by the rewritten row's own weight (`LoadUndoTest.revertsATrustedRowThatTheLoadsRowsHaveOutweighed`). The weights of the other losing rows stay unknown, so the next pass decides those rows again.
 
 **Fix.** See [the design](../design/load-undo.md#chained-rules). The counts that shards exchange have only gained hashes, so nodes of 0.3.0 still understand them.
 

@@ -19,6 +19,14 @@ Stop one of three nodes, purge a row, and lose the other two (`RecoveryLimitTest
 The survivor's disk is the same with and without the purge. Only a purge that waits for every node would help, and an erasure must not wait for a dead one. If any shard is intact, the purge
 [is repeated](recovery-restores-purged-rows.md).
 
+## A purged value stays in votes
+
+Stop one of five nodes, purge a row of a shard that stays intact, and lose two others (`MissedChangeRecoveryTest.promotedShardRedactsTheVotesForARowOfAnIntactShard`).
+
+A promoted shard's log lines of other rows still have the value among their votes. Repeating the purge redacts nothing, because the row's own shard has erased what the values were. The survivor's disk is the same
+whichever of the losing values was the purged one. Keeping hashes of them with the purged keys would tell, but would leave every purged value guessable in the catalog and in each backup. Redacting all values that no row has any more
+would erase the votes of every corrected typo on that shard, for rows that nobody has purged. Neither was built.
+
 ## "No loss" is wrong
 
 This is [an old copy](declare-lost-accepts-old-copy.md) that is the snapshot of a file system (`RecoveryLimitTest.snapshotWhoseLaterStartNoSurvivorHasSeenCountsAsAtRisk`).

@@ -11,7 +11,7 @@ are read just in time, so the client lists again after the last download. That s
 The exception is a new `_SUCCESS`, which shows that the listing had only a part of a job's output (`outputOfAJobThatEndsDuringTheDownloadIsRefused`).
 
 **Still open.** A writer that pauses between two objects for the whole download cannot be seen: the prefix then has that mixed state throughout. Refusing a part that is newer than `_SUCCESS` would also refuse
-any copy of a complete output whose marker was copied first.
+any copy of a complete output whose marker was copied first. `prefixWhoseProducerHasPausedBetweenTwoObjectsIsRefused` is an expected failure.
 
 **Cost.** One more listing of each prefix, or one more HEAD of a single object.
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.remote;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,6 +86,17 @@ class InputObjectsTest {
     assertThatThrownBy(input::checkUnmodified)
         .hasMessageContainingAll("feed/_SUCCESS", "repeat the load");
     listLocation("feed").checkUnmodified();
+  }
+
+  /** The prefix has the same objects as one whose parts are meant to differ. */
+  @Test
+  void prefixWhoseProducerHasPausedBetweenTwoObjectsIsRefused() {
+    contentsByKey.putAll(Map.of("feed/part-0.csv", "monday", "feed/part-1.csv", "monday"));
+    contentsByKey.put("feed/part-0.csv", "tuesday");
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> listLocation("feed").checkUnmodified()));
   }
 
   @Test

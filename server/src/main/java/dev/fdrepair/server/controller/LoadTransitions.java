@@ -108,6 +108,7 @@ final class LoadTransitions {
     if (catalog.getClusterVersion().recordsReplacedWrites()) {
       Loads.describeHistory(table.getLoadHistory(), load, undo);
     }
+    undo.setCountsIndependentRows(catalog.getClusterVersion().countsIndependentRows());
     Pass.Builder pass =
         Pass.newBuilder()
             .setOptions(PassTransitions.resolveOptions(PassOptions.getDefaultInstance()))

@@ -34,6 +34,7 @@ import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.server.controller.ControllerService;
+import dev.fdrepair.storage.directory.Messages;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -221,6 +222,14 @@ final class ReviewPlanner {
             .addAllDeterminant(rule.determinant())
             .setDependent(rule.dependent());
     rule.conditions().forEach(condition -> dependency.addOtherInputs(condition.column()));
+    for (RuleSet.Trust trust : rules.trusts()) {
+      dependency
+          .addOtherInputs(trust.condition().column())
+          .addTrustsBuilder()
+          .setColumn(trust.condition().column())
+          .setValue(Messages.encodeValue(trust.condition().value()))
+          .setWeight(trust.weight());
+    }
     for (RuleSet.Preference preference : rules.preferences()) {
       if (preference instanceof RuleSet.PreferLatest latest
           && latest.column() == rule.dependent()) {

@@ -9,9 +9,10 @@ import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -25,6 +26,7 @@ import dev.fdrepair.server.shard.proto.SupportRequest;
 import dev.fdrepair.server.shard.proto.SupportResponse;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.undo.Dependency;
 import dev.fdrepair.storage.undo.HashCounts;
 import dev.fdrepair.storage.undo.IndependentRowCounter;
@@ -130,7 +132,7 @@ final class LoadUndoService {
 
     @Override
     public int getMaxDoubtfulHashCount() {
-      return Release.getActiveVersion().countsIndependentRows()
+      return undo.getReview().getLoadUndo().getCountsIndependentRows()
           ? Math.min(MAX_PAGE_HASH_COUNT, MAX_DOUBTFUL_HASH_COUNT / undo.getShardCount())
           : 0;
     }
@@ -204,8 +206,17 @@ final class LoadUndoService {
                         dependency.getDeterminantList(),
                         dependency.getDependent(),
                         dependency.getOtherInputsList(),
-                        dependency.getPrefersLatest()))
+                        dependency.getPrefersLatest(),
+                        dependency.getTrustsList().stream()
+                            .map(LoadUndoService::decodeTrust)
+                            .toList()))
                 .toList()));
+  }
+
+  private static RuleSet.Trust decodeTrust(LoadUndo.Trust trust) {
+    return new RuleSet.Trust(
+        new Condition(trust.getColumn(), Messages.decodeValue(trust.getValue())),
+        trust.getWeight());
   }
 
   /** The ranges divide the upper 32 bits of a signed hash evenly. */

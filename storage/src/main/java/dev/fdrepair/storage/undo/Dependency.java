@@ -2,6 +2,7 @@ package dev.fdrepair.storage.undo;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.RuleSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -11,10 +12,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The columns of a rule.
  *
- * @param otherInputs those of its conditions, and the time by which it prefers the latest value
+ * @param otherInputs those of its conditions and of {@code trusts}, and the time by which it
+ *     prefers the latest value
  */
 public record Dependency(
-    List<Integer> determinant, int dependent, List<Integer> otherInputs, boolean prefersLatest) {
+    List<Integer> determinant,
+    int dependent,
+    List<Integer> otherInputs,
+    boolean prefersLatest,
+    List<RuleSet.Trust> trusts) {
+  /** Returns the number of votes for which a row counts. */
+  int getWeight(IntFunction<@Nullable Value> cells) {
+    return trusts.stream()
+        .filter(trust -> trust.condition().value().equals(cells.apply(trust.condition().column())))
+        .mapToInt(RuleSet.Trust::weight)
+        .max()
+        .orElse(1);
+  }
+
   /** Whether one of {@code columns} decides the row's group, or the effect of its vote. */
   boolean hasInputIn(BitSet columns) {
     return hasDeterminantIn(columns) || otherInputs.stream().anyMatch(columns::get);

@@ -99,6 +99,9 @@ public final class SupportCounter {
         .filter(time -> time > load.getCommit().time())
         .distinct()
         .forEach(time -> versions.add(column -> findValueAt(row, column, time)));
+    if (currentRow == null || row.getHistory().getWritePosition() > load.getCommit().position()) {
+      addRewrittenVersions(change.key(), row, versions);
+    }
     List<IntFunction<@Nullable Value>> valueSources = new ArrayList<>();
     valueSources.add(loadedCells);
     if (dependencies.stream().anyMatch(dependency -> lacksChanges(row, dependency))) {
@@ -114,6 +117,27 @@ public final class SupportCounter {
     addVotes(
         change.key(), /* isDeleted= */ currentRow == null, dependencies, versions, valueSources);
     addUnknownVotes(dependencies, row, changedColumns, loadedCells);
+  }
+
+  /**
+   * The row has also voted in a group to which a pass has moved it. Its history lacks that rewrite
+   * after an undo, and so does the snapshot of a deleted row.
+   */
+  private void addRewrittenVersions(
+      List<Value> key, MergedRow row, List<IntFunction<@Nullable Value>> versions) {
+    for (UndoneLoad.LaterLog later : load.getLaterLogs()) {
+      Map<Integer, CellRewrite> rewrites = new HashMap<>();
+      later.log().findEntries(key).stream()
+          .map(LogEntry::rewrite)
+          .filter(rewrite -> rewrite.reason().isRepair())
+          .forEach(rewrite -> rewrites.put(rewrite.column(), rewrite));
+      if (!rewrites.isEmpty()) {
+        versions.add(column -> {
+          CellRewrite rewrite = rewrites.get(column);
+          return rewrite != null ? rewrite.newValue() : findValueAt(row, column, later.time());
+        });
+      }
+    }
   }
 
   /** A history that has forgotten changes since the load can lack the cells that have voted. */

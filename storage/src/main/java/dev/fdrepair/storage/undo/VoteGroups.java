@@ -25,8 +25,8 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
    * A value that has beaten the row's own.
    *
    * @param groupValue see {@link Dependency#hashGroupValue}
-   * @param lead the number of cells by which it outnumbered the row's value, or 0 if one row's time
-   *     can have decided
+   * @param lead the number of cells by which it outnumbered the row's value, with the row's own
+   *     weight, or 0 if one row's time can have decided
    * @param otherCellCount the cells of the group that had another value at the time of the vote
    * @param voteCount the cells that had the value, or 0 if it has not replaced the row's own
    * @param partialHashes identify the group with any value, and the value in any group
@@ -112,7 +112,11 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
       @Nullable Value loser) {
     return new Winner(
         dependency.hashGroupValue(cells, winner),
-        dependency.prefersLatest() ? 0 : countVotes(winner) - Math.max(1, countVotes(loser)),
+        dependency.prefersLatest()
+            ? 0
+            : countVotes(winner)
+                - Math.max(1, countVotes(loser))
+                - (dependency.getWeight(cells) - 1),
         rewrite.explanation().cellCount() - countVotes(winner),
         rewrite.reason() == RewriteReason.VOTE ? countVotes(winner) : 0,
         dependency,

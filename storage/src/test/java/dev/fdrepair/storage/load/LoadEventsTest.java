@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.load;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
@@ -22,11 +24,13 @@ import dev.fdrepair.storage.undo.LoadStatus;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
 import dev.fdrepair.storage.undo.SupportQueries;
 import dev.fdrepair.storage.undo.UndoneLoad;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +65,21 @@ class LoadEventsTest {
     fixture.commitLoad(load);
 
     assertRows("a,7,client,DE7");
+  }
+
+  /** Until the upgrade is finalized, a key's events are combined when they are staged. */
+  @Test
+  void writeBeforeTheCommitHidesTheOlderEventsAlsoAtVersion8() throws ReflectiveOperationException {
+    Field field = Release.class.getDeclaredField("ACTIVE_VERSION");
+    field.setAccessible(true);
+    @SuppressWarnings("unchecked")
+    var activeVersion = (AtomicReference<ClusterVersion>) field.get(null);
+    ClusterVersion previousVersion = activeVersion.getAndSet(ClusterVersion.V8);
+    try {
+      expectFailure("a,7,older,DE7", this::writeBeforeTheCommitHidesOnlyTheOlderEvents);
+    } finally {
+      activeVersion.set(previousVersion);
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks the undo of random loads that change the same groups of two chained rules. The model is a
@@ -42,6 +43,7 @@ class ChainedRulesUndoTest {
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
   private final List<List<List<String>>> groups = new ArrayList<>();
   private final List<String> history = new ArrayList<>();
+  private final PassOptions.Builder options = PassOptions.newBuilder().setMaxRewriteShare(1);
   private SplittableRandom random;
 
   /** {@code rowsBefore} is the result of undoing the load if the table was repaired then. */
@@ -81,6 +83,14 @@ class ChainedRulesUndoTest {
         assertThat(ids).as(() -> describeGroup(ids.getFirst())).isEmpty();
       }
     }
+  }
+
+  /** Under this policy, a row's value wins ties in the group to which the pass moves it. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 7})
+  void undoRestoresTheLastMergedTable(long seed) {
+    options.setPolicy(PassOptions.Policy.MERGE);
+    undoRestoresTheLastRepairedTable(seed);
   }
 
   private void createTable() {
@@ -129,8 +139,7 @@ class ChainedRulesUndoTest {
   }
 
   private void repairTable() {
-    int pass =
-        fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+    int pass = fixture.passes.startRepair(TABLE, options.build());
     checkCommitted(pass);
     for (RewriteEntry entry :
         ImmutableList.copyOf(fixture.client.openTable(TABLE).getRewriteLog().readPass(pass))) {

@@ -387,7 +387,8 @@ class LoadUndoTest {
       value = {
         "zip -> city where level = '5' | 2 3",
         "zip -> city where level = '5' | 2",
-        "zip -> city;prefer latest level for city | 2"
+        "zip -> city;prefer latest level for city | 2",
+        "zip -> city;trust level = '5' weight 3 | 2"
       })
   void revertsWhatAConditionOrATimeHasCaused(String rules, String loadedIds) {
     fixture.loadRows(
@@ -410,6 +411,22 @@ class LoadUndoTest {
     undoLoad(load);
 
     assertThat(readRows()).containsExactly("1,a,A,5", "2,a,B,1", "3,a,B,1");
+  }
+
+  /** Without the load's rows, the trusted row would have outweighed the others. */
+  @Test
+  void revertsATrustedRowThatTheLoadsRowsHaveOutweighed() {
+    List<String> columns = List.of("id", "zip", "city", "level");
+    fixture.loadRows(columns, splitRows("1,a,Zurich,5", "2,a,Bern,1", "3,a,Bern,1", "4,a,Bern,1"));
+    fixture.admin.setRules(TABLE, "zip -> city\ntrust level = '5' weight 5\nprotect zip, level");
+    fixture.loadRows(columns, splitRows("5,a,Bern,1", "6,a,Bern,1", "7,a,Bern,1"));
+    PassOptions options =
+        PassOptions.newBuilder().setPolicy(PassOptions.Policy.MERGE).setMaxRewriteShare(1).build();
+    assertThat(fixture.passes.repairTable(TABLE, options).getStatistics().getRewrites()).isOne();
+
+    undoLoad(2);
+
+    assertThat(readRows()).startsWith("1,a,Zurich,5").hasSize(4);
   }
 
   @Test

@@ -4,8 +4,10 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.LoadOperation;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.recovery.PartialTransactionFinder;
@@ -34,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -166,6 +169,38 @@ class MissedChangeRecoveryTest {
 
     assertThat(keys).anyMatch(key -> plan.listGroupsAtRisk().contains(table.getShard(key)));
     assertThat(table.count(Filter.ALL)).isEqualTo(ROW_COUNT - keys.size());
+  }
+
+  /** The row's own shard has applied the purge, so no one knows the values any more. */
+  @Test
+  void promotedShardRedactsTheVotesForARowOfAnIntactShard() {
+    Table table = fixture.client.openTable(TABLE);
+    ShardMap shardMap = fixture.cluster.getShardMap();
+    Map<Boolean, List<Key>> keysByRisk =
+        IntStream.range(0, 100)
+            .mapToObj(row -> Key.of("new" + row))
+            .collect(
+                Collectors.partitioningBy(key ->
+                    shardMap.getReplicas(table.getShard(key)).stream()
+                        .allMatch(node -> node == survivor || !members.contains(node))));
+    Key person = keysByRisk.get(false).getFirst();
+    table.put(person, Map.of("zip", "shared", "city", "secret"));
+    table.put(keysByRisk.get(true).getFirst(), Map.of("zip", "shared", "city", "typo"));
+    keysByRisk
+        .get(false)
+        .subList(1, 5)
+        .forEach(key -> table.put(key, Map.of("zip", "shared", "city", "Bern")));
+    Pass pass =
+        fixture.passes.repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    recoverShards(() -> fixture.admin.purgeRow(TABLE, person.values()));
+
+    String log =
+        ImmutableList.copyOf(
+                fixture.client.openTable(TABLE).getRewriteLog().readPass(pass.getNumber()))
+            .toString();
+    ExpectedFailure.expectFailure("secret", () -> assertThat(log).doesNotContain("secret"));
   }
 
   @Test
