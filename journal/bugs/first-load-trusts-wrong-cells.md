@@ -1,11 +1,14 @@
-# A directive still selects some cells of another customer (open)
+# A wrong phone in the first load moved another household
 
 **Found by** the classification of all wrong rewrites in [seven nights](../measurements/seven-nights-of-customers.md). "Wrong" is model-labelled.
 
-| Table | Result | Why it stays |
-|---|---|---|
-| Under `trust`, one trusted row has another customer's surname, and the email spells out that of the other rows | The surname spreads, and reaches the review | A married name that a trusted feed reports first looks the same, and was far more frequent |
-| Under `prefer latest`, the first load gives a customer's only row the phone of another household | The newer address replaces the other | Without a write history, a housemate who reports a move looks the same. Only the surname differs, which no rule relates to the phone |
-| Under `prefer latest`, a row has another customer's email, which its owner no longer has | The email spreads | No row shows that it was another's. This cause is a guess, and has no test |
+**Symptom.** Under `prefer latest`, the first load gave a customer's only row the phone of another household. That row was the newest, so the household took its address.
 
-**Test.** `SelectedValueTest.trustedSurnameLosesToTheOneInTheEmail` and `wrongPhoneInTheFirstLoadMovesNoHousehold` are expected failures.
+**Cause.** Only an address that a pass had accepted was protected, because a housemate who reports a move looks the same under the phone's rule.
+
+**Fix.** The customer's own rule tells most of them apart: a housemate shares a second value, such as the surname. A single newest row that shares none loses the phone, and keeps its address.
+
+**Cost.** A housemate with another surname and one row, who alone reports a move in the first load, loses the phone too. That is one NULL in the review, instead of a household's addresses.
+If the wrong row is the older one, it still [takes the household's address](ambiguous-selected-values.md).
+
+**Test.** `SelectedValueTest.wrongPhoneInTheFirstLoadMovesNoHousehold`, and `newRelativeMayReportAMove` for the other side.

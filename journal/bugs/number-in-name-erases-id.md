@@ -10,4 +10,7 @@
 
 **Cost.** A real `911` or `One Size` beside further dependents is overwritten until someone reviews it. If the column is its key's only dependent, nothing tells `42` from `911`, and the row is still detached.
 
+**Why the remainder stays.** In `item -> name` with 400 names without digits, one newest row has `42` in one table and `911` in the other. Reverting it destroys the real model, and spreading it destroys the real name in every row.
+An abort would stop all passes for one stray cell. The detach loses one key cell, keeps both values, and has a confidence of at most 0.25, so the review shows it.
+
 **Test.** `CustomerInvariantTest.newestNumberInANameIsRevertedAndReachesTheReview`. `ValueFormInvariantTest.newestNumberInTheOnlyDependentKeepsItsKey` shows the remainder, and is expected to fail.

@@ -99,7 +99,10 @@ class CustomerInvariantTest {
               this::addClearedEmail,
               this::addWrongPhone,
               this::addNewestTypo,
-              this::addOtherCustomersEmail)
+              this::addOtherCustomersEmail,
+              this::addSimilarStreet,
+              this::addSpousesEmail,
+              this::addMoveWithStaleCity)
           .forEach(scenario -> writes.add(scenario.get()));
     }
     customers.table.runPass();
@@ -536,6 +539,35 @@ class CustomerInvariantTest {
     return () ->
         customers.writeCells(
             CellOrigin.LOAD, rows.getFirst(), "email", getCell(owner, "email"), "day", NEWEST_DAY);
+  }
+
+  private Runnable addSimilarStreet() {
+    int number = customers.random.nextInt(1, 3000);
+    Map<String, String> record = with(customers.drawCustomer(), "street", number + " Oak St");
+    return addNewestCells(record, "street", number + " Oak Ct");
+  }
+
+  private Runnable addSpousesEmail() {
+    Map<String, String> household = customers.drawHousehold();
+    Map<String, String> spouse = customers.drawCustomer(household);
+    expect("a spouse keeps an email", addRows(1, 5, spouse), PERSON_COLUMNS, spouse);
+    return addNewestCells(customers.drawCustomer(household), "email", getCell(spouse, "email"));
+  }
+
+  private Runnable addMoveWithStaleCity() {
+    String zip = getCell(customers.drawHousehold(), "zip");
+    return addNewestCells(customers.drawCustomer(), "street", customers.drawStreet(), "zip", zip);
+  }
+
+  /** Loads {@code assignments}, whose columns {@code prefer latest} may name, into one row. */
+  private Runnable addNewestCells(Map<String, String> record, String... assignments) {
+    List<Integer> rows = addRows(2, 5, record);
+    if (directive.startsWith("prefer latest") && directive.contains(assignments[0])) {
+      expect("the newest value wins", rows, PERSON_COLUMNS, with(record, assignments));
+    }
+    return () ->
+        customers.table.writeCells(
+            CellOrigin.LOAD, rows.getFirst(), with(Map.of("day", NEWEST_DAY), assignments));
   }
 
   private boolean ignoresEdits() {

@@ -664,6 +664,21 @@ class SelectedValueTest {
     assertRecord(rows, with(record, address));
   }
 
+  @ParameterizedTest
+  @CsvSource({"v%d.%d.1, v2.3.1, v2.3.7", "%d%02d, 214, 214B", "10.%d.%d.33, 10.1.2.33, 10.1.2.34"})
+  void newestSimilarCodeWins(String format, String original, String revision) {
+    var table = new VersionedTable("item code day", "item -> code", "prefer latest day for code");
+    table.addRows(
+        1200,
+        row -> "I%d %s 2026-03-01".formatted(row / 2, format.formatted(1 + row / 2 % 9, row / 30)));
+    table.addRows(2, _ -> "A " + original + " 2026-03-01").runPass();
+    table.writeCells(CellOrigin.LOAD, 1201, "code=" + revision + " day=2027-01-02");
+
+    table.runPass();
+
+    assertThat(table.getCell(1200, "code")).isEqualTo(revision);
+  }
+
   private void createTable(String directive) {
     customers =
         new CustomerTable(0, CUSTOMER_RULE, "phone -> street, zip", "zip -> city", directive);

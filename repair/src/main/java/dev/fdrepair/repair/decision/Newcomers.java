@@ -47,7 +47,14 @@ record Newcomers(RuleIndex rules, ErrorModel errors) {
             || hasAgreeingDependent(group)
         ? null
         : RelatedEntities.createTest(
-            rules, errors, parent, key, column, row::getValue, () -> row.setUnrelatedGroup(group));
+            rules,
+            errors,
+            parent,
+            key,
+            column,
+            row::getValue,
+            RelatedEntities.MIN_SHARED_INFORMATION,
+            () -> row.setUnrelatedGroup(group));
   }
 
   private boolean hasAgreeingDependent(Group group) {

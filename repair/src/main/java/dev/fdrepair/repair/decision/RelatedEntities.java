@@ -30,6 +30,7 @@ record RelatedEntities(int keyColumn, Value key, List<Group> lookups, Runnable r
    * Prepares the test of the value in {@code column} of the entity with {@code key}.
    *
    * @param cells the entity's values of the dependents of {@code determinant}, by column
+   * @param minInformation the least frequency cost of a second value
    */
   static RelatedEntities createTest(
       RuleIndex rules,
@@ -38,6 +39,7 @@ record RelatedEntities(int keyColumn, Value key, List<Group> lookups, Runnable r
       Value key,
       int column,
       IntFunction<@Nullable Value> cells,
+      double minInformation,
       Runnable rejection) {
     Value value = Objects.requireNonNull(cells.apply(column));
     int keyColumn = rules.getKeyColumns(determinant)[0];
@@ -46,7 +48,7 @@ record RelatedEntities(int keyColumn, Value key, List<Group> lookups, Runnable r
       Value cell = other == column ? null : cells.apply(other);
       if (cell != null
           && NullMarkers.isRealValue(rules.getTable(), other, cell)
-          && errors.getValueModel(other).getFrequencyCost(cell) >= MIN_SHARED_INFORMATION) {
+          && errors.getValueModel(other).getFrequencyCost(cell) >= minInformation) {
         Grouping grouping =
             Grouping.createReverse(
                 List.of(column, other),

@@ -77,6 +77,10 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
       Violation.Side side = findForeignSide(violations, violation);
       if (side != null) {
         Group group = violation.getGroup();
+        // Each further dependent is another chance for strangers to agree, as in a first name.
+        double minInformation =
+            RelatedEntities.MIN_SHARED_INFORMATION
+                + StrictMath.log(rules.getDependents(group.getDeterminant()).length);
         tests.add(
             RelatedEntities.createTest(
                 rules,
@@ -88,6 +92,7 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
                     column == violation.getColumn()
                         ? side.value()
                         : group.getPluralityValue(column),
+                minInformation,
                 () -> violation.rejectSide(side)));
       }
     }
@@ -241,11 +246,11 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
       return true;
     }
     return !isText
-        && ((original.getLength() > MAX_SHORT_CODE_LENGTH
-                && values.compareUnusualTraits(value, original) > 0)
-            || (SequenceValue.tryParse(value).isEmpty()
+        && ((SequenceValue.tryParse(value).isEmpty()
                 && SequenceValue.tryParse(original).isPresent())
-            || (other.support().sharingEvidence() > 0 && side.support().sharingEvidence() < 0));
+            || (rules.getDeterminantsWithInput(column).length > 0
+                && other.support().sharingEvidence() > 0
+                && side.support().sharingEvidence() < 0));
   }
 
   /** Neighboring addresses have similar zips, but no change explains a similar name or phone. */

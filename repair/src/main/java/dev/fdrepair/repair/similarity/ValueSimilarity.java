@@ -207,7 +207,8 @@ public final class ValueSimilarity {
     byte[] bytes = value.getBytes();
     byte[] originalBytes = original.getBytes();
     int index = Arrays.mismatch(bytes, originalBytes);
-    if ((isLabel(bytes, index) && isLabel(originalBytes, index))
+    boolean extendsNumber = index == originalBytes.length && index > 0 && isDigit(bytes[index - 1]);
+    if ((isLabel(bytes, index) && (extendsNumber || isLabel(originalBytes, index)))
         || (isInitial(bytes, index) && isInitial(originalBytes, index))) {
       return false;
     }
