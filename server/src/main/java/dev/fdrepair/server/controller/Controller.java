@@ -280,6 +280,9 @@ public final class Controller {
       if (failure != null && FdRepairException.from(failure).getCode() == ErrorCode.TABLE_LOCKED) {
         waiters.setProposed(table, requestId, false);
       } else {
+        if (failure != null && !FdRepairException.from(failure).getCode().isRetryable()) {
+          waiters.cancelTicket(command.getBeginLoad().getTicket());
+        }
         waiters.removeWaiter(table, requestId);
         watch.retestWaiters();
       }

@@ -31,7 +31,7 @@ final class LoadQueue {
   static boolean canAdd(Catalog catalog, BeginLoadRequest request) {
     return hasTicket(catalog, request)
         && findEntry(catalog, request.getTicket()).isEmpty()
-        && catalog.findOperationByRequest(request.getRequestId()).isEmpty()
+        && !hasBegun(catalog, request.getTicket())
         && catalog.state().getQueuedLoadsCount() < MAX_LOAD_COUNT;
   }
 
@@ -63,13 +63,15 @@ final class LoadQueue {
 
   /** A delayed command can follow the load's start. */
   static Catalog addLoad(Catalog catalog, QueuedLoad entry) {
-    boolean hasBegun =
-        catalog.state().getOperationsMap().values().stream()
-            .anyMatch(operation -> operation.getQueueEntry().getTicket() == entry.getTicket());
-    return hasBegun
+    return hasBegun(catalog, entry.getTicket())
         ? catalog
         : insertEntry(
             catalog, entry.toBuilder().setPosition(catalog.state().getPosition()).build());
+  }
+
+  private static boolean hasBegun(Catalog catalog, long ticket) {
+    return catalog.state().getOperationsMap().values().stream()
+        .anyMatch(operation -> operation.getQueueEntry().getTicket() == ticket);
   }
 
   static Catalog addExcludedLoad(Catalog catalog, OperationRecord member) {

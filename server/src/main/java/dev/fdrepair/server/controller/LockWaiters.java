@@ -9,6 +9,7 @@ import dev.fdrepair.server.controller.proto.QueuedLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,10 @@ public final class LockWaiters {
   private final LongSupplier nanoClock;
   private final long startNanos;
   private final Map<Long, Long> renewalNanosByTicket = new HashMap<>();
+
+  /** Needed only until the tickets that this leader has never seen have expired. */
+  private final Set<Long> cancelledTickets = new HashSet<>();
+
   private final Map<String, SequencedMap<Long, Waiter>> queuesByTable = new HashMap<>();
 
   private static final class Waiter {
@@ -103,6 +108,13 @@ public final class LockWaiters {
   public synchronized void renewTicket(long ticket) {
     renewalNanosByTicket.values().removeIf(this::hasTicketExpired);
     renewalNanosByTicket.put(ticket, nanoClock.getAsLong());
+    cancelledTickets.removeIf(cancelled -> cancelled == ticket || hasTicketExpired(startNanos));
+  }
+
+  /** A load whose request has been rejected keeps its entry, but does not return. */
+  synchronized void cancelTicket(long ticket) {
+    renewalNanosByTicket.remove(ticket);
+    cancelledTickets.add(ticket);
   }
 
   /**
@@ -120,6 +132,7 @@ public final class LockWaiters {
     return tickets.stream()
         .anyMatch(ticket ->
             !waitingTickets.contains(ticket)
+                && !cancelledTickets.contains(ticket)
                 && !hasTicketExpired(renewalNanosByTicket.getOrDefault(ticket, startNanos)));
   }
 

@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
@@ -177,6 +178,26 @@ class ConcurrentLoadTest {
 
     assertThat(load).isCompleted();
     assertFeedCount(1);
+  }
+
+  @Test
+  void waitingLoadThatIsRejectedDelaysNoOther() {
+    CompletableFuture<LoadOperation> rejectedLoad;
+    try (LoadOperation first = fixture.admin.beginLoad(TABLE)) {
+      var expectedTable =
+          new ExpectedTable(first.getTable().getTableId(), first.getTable().getVersion());
+      rejectedLoad =
+          scheduler.startTask(
+              "load", () -> fixture.admin.withExpectedTable(expectedTable).beginLoad(TABLE));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      first.commit();
+    }
+    CompletableFuture<LoadResult> load = startFeed(fixture.client, REQUEST, 0, Duration.ZERO);
+
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(rejectedLoad).isCompletedExceptionally();
+    assertThat(load).isCompleted();
   }
 
   private FdRepairClient connectClient() {
