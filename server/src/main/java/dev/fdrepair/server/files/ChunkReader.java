@@ -2,6 +2,7 @@ package dev.fdrepair.server.files;
 
 import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -33,6 +34,7 @@ final class ChunkReader {
   private static final long MAX_COMPRESSED_SEGMENT_BYTES = 12 << 20;
 
   private final FileContext context;
+  private final CompressedChunkCache cache;
   private final Consumer<String> verifier;
   private final Consumer<String> missingFileListener;
   private final Executor readExecutor;
@@ -42,18 +44,32 @@ final class ChunkReader {
 
   /** See {@link FileOwner#verifyFile} and {@link FileOwner#reportMissingFile}. */
   ChunkReader(
-      FileContext context, Consumer<String> verifier, Consumer<String> missingFileListener) {
+      FileContext context,
+      CompressedChunkCache cache,
+      Consumer<String> verifier,
+      Consumer<String> missingFileListener) {
     this.context = context;
+    this.cache = cache;
     this.verifier = verifier;
     this.missingFileListener = missingFileListener;
     this.readExecutor = context.scheduler().createBackgroundExecutor("read-chunks");
     this.urgentReadExecutor = context.scheduler().createSerialExecutor("read-urgent-chunks");
   }
 
-  CompletableFuture<Chunk> readChunk(String name, long offset, boolean acceptsCompression) {
+  /**
+   * Yields the bytes from {@code offset} on.
+   *
+   * @param compressedChunkCount the number of chunks in a compressed response, or 0 for no
+   *     compression
+   */
+  CompletableFuture<Chunk> readChunk(String name, long offset, int compressedChunkCount) {
     return openFile(name)
         .thenApplyAsync(
-            checksums -> readVerifiedChunk(name, offset, checksums, acceptsCompression),
+            checksums ->
+                cache.takeChunk(
+                    new CompressedChunkCache.Key(
+                        context.resolveName(name), offset, compressedChunkCount),
+                    () -> readVerifiedChunk(name, offset, checksums, compressedChunkCount)),
             FileMethods.isUrgent(name) ? urgentReadExecutor : readExecutor)
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -64,12 +80,16 @@ final class ChunkReader {
   }
 
   synchronized void closeFile(String name) {
-    openFiles.remove(name);
+    if (openFiles.remove(name) != null && FileContext.isValidName(name)) {
+      cache.removeFile(context.resolveName(name));
+    }
   }
 
-  /** Drops the checksums of the files that have not been read since the previous call. */
+  /**
+   * Drops the checksums and chunks of the files that have not been read since the previous call.
+   */
   synchronized void closeIdleFiles() {
-    openFiles.keySet().retainAll(recentlyReadNames);
+    Sets.difference(openFiles.keySet(), recentlyReadNames).immutableCopy().forEach(this::closeFile);
     recentlyReadNames.clear();
   }
 
@@ -98,7 +118,7 @@ final class ChunkReader {
       MemorySegment content = context.disk().mapFile(file, arena);
       checksums = new int[(int) (content.byteSize() / CHUNK_BYTES) + 1];
       byte[] buffer = new byte[(int) Math.min(CHUNK_BYTES, content.byteSize())];
-      Arrays.setAll(checksums, index -> copyChunk(content, (long) index * CHUNK_BYTES, buffer));
+      Arrays.setAll(checksums, index -> copyChunk(content, (long) index * CHUNK_BYTES, buffer, 0));
     } finally {
       verifier.accept(name);
     }
@@ -107,7 +127,7 @@ final class ChunkReader {
 
   /** Copies the bytes, so that page faults block this executor and not a network thread. */
   private Chunk readVerifiedChunk(
-      String name, long offset, int[] checksums, boolean acceptsCompression) {
+      String name, long offset, int[] checksums, int compressedChunkCount) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment content = context.disk().mapFile(context.resolveName(name), arena);
       long fileSize = content.byteSize();
@@ -117,16 +137,24 @@ final class ChunkReader {
             "expected a multiple of %d from 0 to %d as the offset, but got %d"
                 .formatted(CHUNK_BYTES, fileSize, offset));
       }
-      byte[] data = new byte[(int) Math.min(CHUNK_BYTES, fileSize - offset)];
-      long index = offset / CHUNK_BYTES;
-      if (fileSize / CHUNK_BYTES + 1 != checksums.length
-          || copyChunk(content, offset, data) != checksums[(int) index]) {
-        throw new FdRepairException(
-            ErrorCode.CORRUPT_DATA,
-            "%s has changed at offset %d on node %d".formatted(name, offset, context.localNode()));
-      }
       boolean isCompressed =
-          acceptsCompression && isCompressible(name, fileSize) && ZstdFrames.hasNativeLibrary();
+          compressedChunkCount > 0
+              && isCompressible(name, fileSize)
+              && ZstdFrames.hasNativeLibrary();
+      long maxLength = (long) CHUNK_BYTES * (isCompressed ? compressedChunkCount : 1);
+      byte[] data = new byte[(int) Math.min(maxLength, fileSize - offset)];
+      int start = 0;
+      do {
+        if (fileSize / CHUNK_BYTES + 1 != checksums.length
+            || copyChunk(content, offset + start, data, start)
+                != checksums[(int) ((offset + start) / CHUNK_BYTES)]) {
+          throw new FdRepairException(
+              ErrorCode.CORRUPT_DATA,
+              "%s has changed at offset %d on node %d"
+                  .formatted(name, offset + start, context.localNode()));
+        }
+        start += CHUNK_BYTES;
+      } while (start < data.length);
       return Chunk.newBuilder()
           .setFileSize(fileSize)
           .setIsCompressed(isCompressed)
@@ -143,12 +171,13 @@ final class ChunkReader {
   }
 
   /** Returns the checksum of the copy. */
-  private static int copyChunk(MemorySegment content, long offset, byte[] target) {
+  private static int copyChunk(
+      MemorySegment content, long offset, byte[] target, int targetOffset) {
     int length = (int) Math.min(CHUNK_BYTES, content.byteSize() - offset);
-    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
     UnreadablePageException.checkPastReads();
     var checksum = new CRC32C();
-    checksum.update(target, 0, length);
+    checksum.update(target, targetOffset, length);
     return (int) checksum.getValue();
   }
 }

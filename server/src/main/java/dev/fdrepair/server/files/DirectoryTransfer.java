@@ -64,6 +64,7 @@ public final class DirectoryTransfer {
                 CacheLoader.from(directory ->
                     new ChunkReader(
                         createContext(directory),
+                        new CompressedChunkCache(/* heapBytes= */ 0),
                         name -> verifier.accept(directory.resolve(name)),
                         _ -> {})));
   }
@@ -79,7 +80,8 @@ public final class DirectoryTransfer {
         request ->
             readersByDirectory
                 .getUnchecked(root.resolveName(request.getDirectoryName()))
-                .readChunk(request.getFileName(), request.getOffset(), root.acceptsCompression()));
+                .readChunk(
+                    request.getFileName(), request.getOffset(), /* compressedChunkCount= */ 0));
   }
 
   public CompletableFuture<DirectoryListing> listFiles(int sourceNode, String directoryName) {

@@ -2,6 +2,7 @@ package dev.fdrepair.server.files;
 
 import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
 
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.core.env.Disk;
@@ -51,7 +52,8 @@ record Download(
         ChunkRequest.newBuilder()
             .setGroup(sourceGroup)
             .setName(name)
-            .setAcceptsCompression(context.acceptsCompression());
+            .setAcceptsCompression(context.acceptsCompression())
+            .setAcceptsJoinedChunks(true);
     Method<ChunkRequest, Chunk> method = FileMethods.getReadMethod(name);
     Source source =
         (offset, timeout) ->
@@ -69,8 +71,10 @@ record Download(
     String randomName = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     Path partialFile = context.directory().resolve(randomName + PARTIAL_SUFFIX);
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
-      output.append(decodeChunk(firstChunk));
-      copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
+      ByteBuffer firstBytes = decodeChunk(firstChunk);
+      int responseBytes = Math.max(CHUNK_BYTES, firstBytes.remaining());
+      output.append(checkLength(firstBytes, Math.min(responseBytes, firstChunk.getFileSize())));
+      copyRemainingChunks(firstChunk.getFileSize(), responseBytes, partialFile, output);
       output.sync();
       new FilePublisher(context).publishFile(partialFile, name);
     } finally {
@@ -78,24 +82,38 @@ record Download(
     }
   }
 
-  private void copyRemainingChunks(long fileSize, Path file, Disk.OutputFile output) {
+  /** Each response but the last has the {@code responseBytes} of the first. */
+  private void copyRemainingChunks(
+      long fileSize, int responseBytes, Path file, Disk.OutputFile output) {
     var window = new TransferWindow();
     Queue<CompletableFuture<Chunk>> requests = new ArrayDeque<>();
-    long requestOffset = CHUNK_BYTES;
-    for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
-      while (requests.size() < window.getChunkCount() && requestOffset < fileSize) {
+    long requestOffset = responseBytes;
+    for (long offset = responseBytes; offset < fileSize; offset += responseBytes) {
+      while ((long) requests.size() * responseBytes < (long) window.getChunkCount() * CHUNK_BYTES
+          && requestOffset < fileSize) {
         requests.add(requestTimedChunk(requestOffset, window));
-        requestOffset += CHUNK_BYTES;
+        requestOffset += responseBytes;
       }
-      output.append(decodeChunk(awaitChunk(requests.remove(), offset)));
-      if (offset % SYNC_INTERVAL_BYTES == 0) {
+      ByteBuffer bytes = decodeChunk(awaitChunk(requests.remove(), offset));
+      output.append(checkLength(bytes, Math.min(responseBytes, fileSize - offset)));
+      if (offset % SYNC_INTERVAL_BYTES < responseBytes) {
         // Other writers share the free space.
-        checkFreeSpace(Math.max(0, fileSize - offset - CHUNK_BYTES));
+        checkFreeSpace(Math.max(0, fileSize - offset - responseBytes));
         output.sync();
         // A follower rarely reads its files, and they would displace those of the node's leaders.
         context.disk().evictFile(file);
       }
     }
+  }
+
+  /** A source that restarts with another release can change the length of its responses. */
+  private ByteBuffer checkLength(ByteBuffer bytes, long expectedLength) {
+    if (bytes.remaining() != expectedLength) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "expected %d bytes of %s, but got %d".formatted(expectedLength, name, bytes.remaining()));
+    }
+    return bytes;
   }
 
   private static ByteBuffer decodeChunk(Chunk chunk) {

@@ -15,6 +15,12 @@ final class FileMethods {
   /** The size of every chunk but a file's last. */
   static final int CHUNK_BYTES = 128 << 10;
 
+  /**
+   * A compressed response joins this many chunks. It is then under twice as large as an
+   * uncompressed one, and a night's feeds take half as many packets.
+   */
+  static final int COMPRESSED_CHUNK_COUNT = 3;
+
   /** The longest time for which {@link #FETCH} withholds its response. */
   static final Duration FETCH_POLL_INTERVAL = Duration.ofSeconds(1);
 

@@ -24,6 +24,7 @@ public final class FileService {
   private final Transport transport;
   private final int localNode;
   private final FileDeleter deleter;
+  private final CompressedChunkCache chunkCache;
   private final Map<Integer, FileStore> storesByGroup = new ConcurrentHashMap<>();
   private volatile boolean acceptsCompression;
 
@@ -32,6 +33,7 @@ public final class FileService {
     this.transport = transport;
     this.localNode = localNode;
     this.deleter = new FileDeleter(environment);
+    this.chunkCache = new CompressedChunkCache(environment.memory().getHeapBytes());
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -51,7 +53,8 @@ public final class FileService {
     return new FileStore(
         new FileContext(environment, transport, localNode, group, directory, acceptsCompression),
         owner,
-        deleter);
+        deleter,
+        chunkCache);
   }
 
   /** Lets other nodes use {@code store}. */

@@ -29,14 +29,18 @@ public final class FileStore implements ReplicatedFiles {
   private final GarbageCollector garbageCollector;
   private final ChunkReader chunkReader;
   private final DownloadQueue downloads;
+  private final RecentPushes recentPushes;
 
-  FileStore(FileContext context, FileOwner owner, FileDeleter deleter) {
+  FileStore(
+      FileContext context, FileOwner owner, FileDeleter deleter, CompressedChunkCache chunkCache) {
     this.context = context;
     this.owner = owner;
 
     this.garbageCollector = new GarbageCollector(context, deleter);
-    this.chunkReader = new ChunkReader(context, owner::verifyFile, owner::reportMissingFile);
+    this.chunkReader =
+        new ChunkReader(context, chunkCache, owner::verifyFile, owner::reportMissingFile);
     this.downloads = new DownloadQueue(context);
+    this.recentPushes = new RecentPushes(context.scheduler());
   }
 
   /** Creates the directory, and names the files whose publication was interrupted. */
@@ -60,13 +64,10 @@ public final class FileStore implements ReplicatedFiles {
 
   @Override
   public CompletableFuture<Void> replicate(List<String> names) {
-    FileList request = createFileList(names);
     // A new leader may be outside the majority to which its predecessor sent the files.
     return CompletableFuture.completedFuture(getOtherVoters())
         .thenCompose(sourceNodes -> fetchFiles(names, sourceNodes))
-        .thenCompose(_ ->
-            Quorums.awaitMajority(
-                owner.getVoterNodes(), context.localNode(), node -> pushFiles(node, request)));
+        .thenCompose(_ -> pushToMajority(names));
   }
 
   @Override
@@ -156,6 +157,7 @@ public final class FileStore implements ReplicatedFiles {
    */
   public void collectGarbage(Set<String> referencedNames) {
     chunkReader.closeIdleFiles();
+    recentPushes.removeExpiredPushes();
     garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
   }
 
@@ -165,13 +167,24 @@ public final class FileStore implements ReplicatedFiles {
 
   CompletableFuture<Chunk> readChunk(ChunkRequest request) {
     garbageCollector.renewLease(request.getName());
+    int chunkCount = request.getAcceptsJoinedChunks() ? FileMethods.COMPRESSED_CHUNK_COUNT : 1;
     return chunkReader.readChunk(
-        request.getName(), request.getOffset(), request.getAcceptsCompression());
+        request.getName(), request.getOffset(), request.getAcceptsCompression() ? chunkCount : 0);
   }
 
   /** Like {@link #release}, for this replica only. */
   public void releaseLocally(List<String> names) {
     garbageCollector.shortenLeases(names);
+    recentPushes.removePushes(names);
+  }
+
+  private CompletableFuture<Void> pushToMajority(List<String> names) {
+    List<Integer> voters = owner.getVoterNodes();
+    FileList request = createFileList(names);
+    return recentPushes.joinPush(
+        names,
+        voters,
+        () -> Quorums.awaitMajority(voters, context.localNode(), node -> pushFiles(node, request)));
   }
 
   private CompletableFuture<Boolean> pushFiles(int node, FileList request) {

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -45,6 +46,35 @@ class FileReplicationTest {
     cluster.assertConvergence();
     assertThat(cluster.replicas)
         .allSatisfy(replica -> assertThat(replica.readFile(name)).isEqualTo(content));
+  }
+
+  @Test
+  void compressedFilesOfAnyLengthTakeOneRequestPerThreeChunks() {
+    cluster.compressesFiles = true;
+    for (int node = 0; node < 3; node++) {
+      cluster.processes[node].kill();
+      cluster.startNode(node);
+    }
+    cluster.assertConvergence();
+    List<String> methods = new ArrayList<>();
+    cluster.simulation.getNetwork().setRequestListener(methods::add);
+    int responseBytes = 3 * (128 << 10);
+
+    for (int length : List.of(5, 128 << 10, responseBytes, responseBytes + 1, content.length)) {
+      methods.clear();
+      // The file starts with a checksum.
+      byte[] prefix = Arrays.copyOf(content, length - Integer.BYTES);
+      int leader = cluster.awaitLeader();
+      String name = cluster.replicas[leader].writeFile("segment", prefix);
+      cluster.awaitResult(cluster.proposeFile(leader, name));
+
+      cluster.assertConvergence();
+      assertThat(cluster.replicas)
+          .allSatisfy(replica -> assertThat(replica.readFile(name)).isEqualTo(prefix));
+      assertThat(methods)
+          .filteredOn("files.readChunk"::equals)
+          .hasSize(2 * Math.ceilDiv(length, responseBytes));
+    }
   }
 
   @Test

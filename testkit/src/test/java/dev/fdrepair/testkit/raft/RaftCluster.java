@@ -49,6 +49,10 @@ final class RaftCluster implements AutoCloseable {
   final int[][] replacementCounts;
 
   final RaftService[] services;
+
+  /** It applies to the nodes that start from now on. */
+  boolean compressesFiles;
+
   private final int snapshotInterval;
   private final Map<Long, String> commandsByPosition = new HashMap<>();
   private int commandCount;
@@ -101,6 +105,7 @@ final class RaftCluster implements AutoCloseable {
             options,
             (_, _, excludedNodes) -> selectWitnesses(excludedNodes),
             peer -> replacementCounts[node][peer]);
+    services[node].setFileCompression(compressesFiles);
     services[node].registerHandlers(processes[node].getDispatcher());
     services[node].<Integer>register(
         GROUP,
