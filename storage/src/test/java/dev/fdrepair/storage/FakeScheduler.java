@@ -21,6 +21,8 @@ public final class FakeScheduler implements Scheduler {
   /** If set, the first helper of a loop does all of its work before the caller begins. */
   public boolean runsHelpersAtOnce;
 
+  public long nanoTime;
+
   public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
@@ -76,7 +78,7 @@ public final class FakeScheduler implements Scheduler {
 
   @Override
   public long getNanoTime() {
-    return 0;
+    return nanoTime;
   }
 
   @Override

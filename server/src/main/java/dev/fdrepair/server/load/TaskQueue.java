@@ -11,17 +11,19 @@ import java.util.function.Supplier;
 
 /**
  * Starts tasks in the order of their priorities, on half of the cores, because a node has two
- * queues. With more runnable threads, a garbage collection waits for those that have no core, and
- * all requests with it; see journal/design/merge-latency.md. Thread-safe.
+ * queues for loads, and a compaction has helpers. With more runnable threads, a garbage collection
+ * waits for those that have no core, and all requests with it; see journal/design/merge-latency.md.
+ * Thread-safe.
  */
-final class TaskQueue {
+public final class TaskQueue {
   /** A task that is large or blocked delays the next one by no more than this. */
   private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
-  /** With two cores, one queue may use both, because the other is often empty. */
-  private static final int MIN_SLOT_COUNT = 2;
+  /** With two cores, one queue of loads may use both, because the other is often empty. */
+  private static final int MIN_LOAD_SLOT_COUNT = 2;
 
   private final Scheduler scheduler;
+  private final int minSlotCount;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
@@ -30,11 +32,16 @@ final class TaskQueue {
   private record Waiter(long priority, long tieBreaker, CompletableFuture<Boolean> slot) {}
 
   TaskQueue(Scheduler scheduler) {
+    this(scheduler, MIN_LOAD_SLOT_COUNT);
+  }
+
+  public TaskQueue(Scheduler scheduler, int minSlotCount) {
     this.scheduler = scheduler;
+    this.minSlotCount = minSlotCount;
   }
 
   /** Calls {@code starter}, which must not block, after those with a lower {@code priority}. */
-  <T> CompletableFuture<T> submitTask(
+  public <T> CompletableFuture<T> submitTask(
       long priority, long tieBreaker, Supplier<CompletableFuture<T>> starter) {
     return acquireSlot(priority, tieBreaker)
         .thenCompose(_ -> {
@@ -58,7 +65,7 @@ final class TaskQueue {
   private synchronized CompletableFuture<Boolean> acquireSlot(long priority, long tieBreaker) {
     var slot = new CompletableFuture<Boolean>();
     int coreCount = scheduler.getParallelism();
-    if (usedSlotCount < Math.min(coreCount, Math.max(MIN_SLOT_COUNT, Math.ceilDiv(coreCount, 2)))) {
+    if (usedSlotCount < Math.min(coreCount, Math.max(minSlotCount, Math.ceilDiv(coreCount, 2)))) {
       usedSlotCount++;
       slot.complete(true);
     } else {

@@ -39,6 +39,10 @@ final class CompactionHedger {
       Method.of("shard.installHedge", Role.NODE, HedgeResult.parser(), Empty.parser());
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** While a large compaction is open, each delay of an offer delays the end of a load. */
+  private static final Duration ACTIVE_POLL_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration INSTALL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -86,7 +90,7 @@ final class CompactionHedger {
 
   private void schedulePoll() {
     scheduler.schedule(
-        POLL_INTERVAL,
+        hasLargeCompaction ? ACTIVE_POLL_INTERVAL : POLL_INTERVAL,
         () ->
             Futures.onCompletion(
                 CompletableFuture.completedFuture(true).thenCompose(_ -> pollReplicas()),

@@ -13,6 +13,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.load.TaskQueue;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
@@ -60,6 +61,7 @@ public final class ShardHost {
   private final long rowHashSecret;
   private final RowCopies rowCopies;
   private final CompactionHedger hedger;
+  private final TaskQueue compactionQueue;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
   private int registeredGroupCount;
 
@@ -89,6 +91,7 @@ public final class ShardHost {
             nodeId,
             replicasByShard.values(),
             this::getReplica);
+    this.compactionQueue = new TaskQueue(environment.scheduler(), /* minSlotCount= */ 1);
     this.rowHashSecret = rowHashSecret;
     this.environment = environment;
     this.clock = clock;
@@ -270,6 +273,7 @@ public final class ShardHost {
         new ShardStateMachine(
             environment,
             mappings,
+            compactionQueue,
             rowHashSecret,
             clock,
             group,

@@ -18,7 +18,9 @@ public final class CompactionPace {
   private @Nullable Run unhedgedRun;
   private @Nullable Duration lastDuration;
   private long startNanos;
+  private long slotNanos;
   private long endNanos;
+  private boolean hasSlot;
 
   private record Run(long beginPosition, SweepMonitor monitor) {}
 
@@ -42,9 +44,16 @@ public final class CompactionPace {
       return false;
     }
     double share = SWEEP_TIME_SHARE * run.monitor().getSweptShare();
-    // Without progress, it may be waiting for a reader's sweep, which can end at any time.
-    double remainingFactor = share == 0 ? 0.5 : (1 - share) / share;
-    if (remainingFactor * (scheduler.getNanoTime() - startNanos) <= hedgeDuration.toNanos()) {
+    long nowNanos = scheduler.getNanoTime();
+    long runningNanos = hasSlot ? nowNanos - slotNanos : 0;
+    long waitingNanos = nowNanos - startNanos - runningNanos;
+    // Without progress, it takes as long as the compaction for which it has waited. Or it is
+    // waiting for a reader's sweep, which can end at any time.
+    double remainingNanos =
+        share == 0
+            ? Math.max(waitingNanos - runningNanos, runningNanos / 2)
+            : runningNanos * (1 - share) / share;
+    if (remainingNanos <= hedgeDuration.toNanos()) {
       return false;
     }
     unhedgedRun = null;
@@ -55,11 +64,18 @@ public final class CompactionPace {
     unhedgedRun = new Run(beginPosition, monitor);
     lastDuration = null;
     startNanos = scheduler.getNanoTime();
+    hasSlot = false;
+  }
+
+  /** Records that the compaction no longer waits for the node's others. */
+  synchronized void recordSlot() {
+    slotNanos = scheduler.getNanoTime();
+    hasSlot = true;
   }
 
   synchronized void recordEnd(boolean isComplete) {
     unhedgedRun = null;
     endNanos = scheduler.getNanoTime();
-    lastDuration = isComplete ? Duration.ofNanos(endNanos - startNanos) : null;
+    lastDuration = isComplete ? Duration.ofNanos(endNanos - slotNanos) : null;
   }
 }

@@ -33,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
  * hedges} a slow leader.
  */
 public final class CompactionStep implements BackgroundJob.Step {
+  /** A helper takes whole segments, so fewer would leave cores idle. */
+  private static final int MIN_PARALLEL_SEGMENT_COUNT = 6;
+
   private final TableFiles files;
   private final StoreHost host;
   private final TableState state;
@@ -85,7 +88,7 @@ public final class CompactionStep implements BackgroundJob.Step {
     List<String> newFileNames = Collections.synchronizedList(new ArrayList<>());
     try (var _ = files.openLease();
         var _ = startSpan("hedge")) {
-      compactInput(beginPosition, createMonitor(beginPosition), newFileNames)
+      compactInput(beginPosition, createMonitor(beginPosition), newFileNames, () -> {})
           .ifPresent(output -> installOutput(output, installer));
     } finally {
       host.releaseFiles(newFileNames);
@@ -114,9 +117,15 @@ public final class CompactionStep implements BackgroundJob.Step {
       pace.recordStart(beginPosition, monitor);
     }
     Optional<Output> output = Optional.empty();
+    var slotEnd = new CompletableFuture<Boolean>();
     try {
-      output = compactInput(beginPosition, monitor, newFileNames);
+      if (isLarge) {
+        awaitSlot(slotEnd);
+        pace.recordSlot();
+      }
+      output = compactInput(beginPosition, monitor, newFileNames, () -> slotEnd.complete(true));
     } finally {
+      slotEnd.complete(true);
       if (isLarge) {
         pace.recordEnd(output.isPresent());
       }
@@ -129,6 +138,20 @@ public final class CompactionStep implements BackgroundJob.Step {
     }
   }
 
+  /**
+   * A node's compactions run one after another, each on all cores. A slow node then finishes the
+   * first one itself, while a follower hedges the second.
+   */
+  private void awaitSlot(CompletableFuture<?> end) {
+    int segmentCount;
+    synchronized (state) {
+      segmentCount = state.live.getCompactionInput().base().segments().size();
+    }
+    if (segmentCount >= MIN_PARALLEL_SEGMENT_COUNT && !hasWriteBacklog()) {
+      var _ = files.getScheduler().await(host.acquireCompactionSlot(end));
+    }
+  }
+
   private SweepMonitor createMonitor(long beginPosition) {
     return new SweepMonitor(() -> isSuperseded(beginPosition));
   }
@@ -137,9 +160,13 @@ public final class CompactionStep implements BackgroundJob.Step {
     return input.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
   }
 
-  /** Returns nothing if another compaction has replaced that of {@code beginPosition}. */
+  /**
+   * Returns nothing if another compaction has replaced that of {@code beginPosition}.
+   *
+   * @param onSweepEnd runs when the remaining steps need only one core
+   */
   private Optional<Output> compactInput(
-      long beginPosition, SweepMonitor monitor, List<String> newFileNames) {
+      long beginPosition, SweepMonitor monitor, List<String> newFileNames, Runnable onSweepEnd) {
     LayerStack input;
     StoredChangeLog changeLog;
     List<Integer> indexedColumns;
@@ -156,7 +183,14 @@ public final class CompactionStep implements BackgroundJob.Step {
     try {
       Output output =
           ReadScope.readVerified(() ->
-              writeBase(input, changeLog, indexedColumns, updatesIndexes, monitor, newFileNames));
+              writeBase(
+                  input,
+                  changeLog,
+                  indexedColumns,
+                  updatesIndexes,
+                  monitor,
+                  newFileNames,
+                  onSweepEnd));
       return Optional.of(output).filter(_ -> !isSuperseded(beginPosition));
     } catch (FdRepairException failure) {
       // Once another replica's compaction has replaced the input, its files may have been deleted.
@@ -203,7 +237,8 @@ public final class CompactionStep implements BackgroundJob.Step {
       List<Integer> indexedColumns,
       boolean updatesIndexes,
       SweepMonitor monitor,
-      List<String> newFileNames) {
+      List<String> newFileNames,
+      Runnable onSweepEnd) {
     SegmentList compacted;
     ChangeArchive changes;
     List<TableSegment> segments;
@@ -219,6 +254,7 @@ public final class CompactionStep implements BackgroundJob.Step {
             Compactor.compactLayers(
                 files.withSweepMonitor(monitor), input, newFileNames, this::hasWriteBacklog);
       }
+      onSweepEnd.run();
       try (var _ = startSpan("record")) {
         changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
       }

@@ -23,6 +23,14 @@ public interface StoreHost {
   /** Whether this replica compacts for all. A new leader calls {@link TableStore#startDueWork}. */
   boolean isLeader();
 
+  /**
+   * Completes when a compaction that uses several cores may start on this node. It keeps its slot
+   * until {@code end} completes.
+   */
+  default CompletableFuture<?> acquireCompactionSlot(CompletableFuture<?> end) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Has every replica call {@link TableStore#beginCompaction}. Completes once this one has. */
   CompletableFuture<?> proposeCompactionBegin();
 

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.server.load.TaskQueue;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
@@ -9,7 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives one table's store access to its shard's Raft group. */
-record GroupStoreHost(RaftGroup<CommandResult> group, long tableId) implements StoreHost {
+record GroupStoreHost(RaftGroup<CommandResult> group, long tableId, TaskQueue compactionQueue)
+    implements StoreHost {
   @Override
   public void reportCorruptFile(String name) {
     group.reportCorruptFile(name);
@@ -23,6 +25,20 @@ record GroupStoreHost(RaftGroup<CommandResult> group, long tableId) implements S
   @Override
   public boolean isLeader() {
     return group.getStatus().isLeader();
+  }
+
+  @Override
+  public CompletableFuture<?> acquireCompactionSlot(CompletableFuture<?> end) {
+    var start = new CompletableFuture<Boolean>();
+    var _ =
+        compactionQueue.submitTask(
+            /* priority= */ 0,
+            group.getId().value(),
+            () -> {
+              start.complete(true);
+              return end;
+            });
+    return start;
   }
 
   @Override

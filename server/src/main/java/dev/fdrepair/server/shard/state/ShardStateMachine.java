@@ -11,6 +11,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.server.load.TaskQueue;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
@@ -55,6 +56,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   private final MemoryAccount transactionMemory;
   private final Environment environment;
   private final MappingReclaimer mappings;
+  private final TaskQueue compactionQueue;
   private final long rowHashSecret;
   private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
@@ -72,6 +74,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   public ShardStateMachine(
       Environment environment,
       MappingReclaimer mappings,
+      TaskQueue compactionQueue,
       long rowHashSecret,
       LogicalClock clock,
       RaftGroup<CommandResult> group,
@@ -80,6 +83,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
     this.transactionMemory = environment.memory().openAccount(MemoryPool.TRANSACTIONS);
     this.mappings = mappings;
+    this.compactionQueue = compactionQueue;
     this.rowHashSecret = rowHashSecret;
     this.clock = clock;
     this.group = group;
@@ -319,6 +323,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
                 Schemas.fromMessage(stored.getSchema()))
             .withReclaimer(mappings)
             .withRowHashSeed(stored.getSchema().getRowHashSeed() ^ rowHashSecret);
-    return ShardTable.open(files, new GroupStoreHost(group, stored.getTableId()), stored);
+    return ShardTable.open(
+        files, new GroupStoreHost(group, stored.getTableId(), compactionQueue), stored);
   }
 }
