@@ -9,6 +9,7 @@ import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class BlockBatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockBatcher.class);
 
-  /** Blocks are held until the mean request has this size. */
-  private static final int MIN_BATCH_BYTES = 64 << 10;
+  /** Blocks are held until the mean request has this size. Each request costs several packets. */
+  private static final int MIN_BATCH_BYTES = 256 << 10;
 
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_HELD_BYTES = 32 << 20;
@@ -37,11 +38,15 @@ public final class BlockBatcher {
   /** More would queue in the network in front of client requests. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
 
+  /** No memory account has the buffers between two splits. */
+  private static final int MAX_SPARE_SPLIT_COUNT = 2;
+
   private final Scheduler scheduler;
   private final LeaderCalls leaders;
   private final BooleanSupplier expectsMoreBlocks;
   private final Map<Integer, List<Block>> heldBlocksByNode = new LinkedHashMap<>();
   private final Queue<Batch> unsentBatches = new ArrayDeque<>();
+  private final Deque<Deque<byte[]>> spareBuffers = new ArrayDeque<>();
   private CompletableFuture<Boolean> queueEnd = CompletableFuture.completedFuture(true);
   private long heldBytes;
   private long unacknowledgedBytes;
@@ -62,11 +67,25 @@ public final class BlockBatcher {
     this.expectsMoreBlocks = expectsMoreBlocks;
   }
 
-  /** Sends {@code blocks} soon, in about their order. It waits while earlier ones are unsent. */
-  void addBlocks(List<Block> blocks) {
+  /** Returns buffers that an earlier split has left, for the caller alone. */
+  synchronized Deque<byte[]> takeBuffers() {
+    return spareBuffers.isEmpty() ? new ArrayDeque<>() : spareBuffers.pop();
+  }
+
+  /**
+   * Sends {@code blocks} soon, in about their order. It waits while earlier ones are unsent.
+   *
+   * @param buffers for the split of the next source, because new ones would survive a garbage
+   *     collection each time
+   */
+  void addBlocks(List<Block> blocks, Deque<byte[]> buffers) {
     scheduler.await(getQueueEnd());
     boolean holdsBlocks = expectsMoreBlocks.getAsBoolean();
     synchronized (this) {
+      if (holdsBlocks && spareBuffers.size() < MAX_SPARE_SPLIT_COUNT) {
+        spareBuffers.push(buffers);
+        scheduler.schedule(MAX_HOLD_DURATION, () -> dropBuffers(buffers));
+      }
       boolean wasEmpty = heldBlocksByNode.isEmpty();
       for (Block block : blocks) {
         heldBlocksByNode.computeIfAbsent(block.nodeId(), _ -> new ArrayList<>()).add(block);
@@ -87,6 +106,12 @@ public final class BlockBatcher {
       }
     }
     sendBatches();
+  }
+
+  private synchronized void dropBuffers(Deque<byte[]> buffers) {
+    if (spareBuffers.remove(buffers)) {
+      buffers.clear();
+    }
   }
 
   private synchronized CompletableFuture<Boolean> getQueueEnd() {

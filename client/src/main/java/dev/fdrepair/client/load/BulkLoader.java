@@ -28,7 +28,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -36,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Upserts many rows atomically. Methods block, and throw FdRepairException after aborting the load.
@@ -355,27 +355,42 @@ public final class BulkLoader {
             .setTableVersion(table.getVersion());
     long deadlineNanos =
         calls.scheduler().getNanoTime() + LoadMethods.MAX_COMPACTION_WAIT.toNanos();
-    List<CompletableFuture<BoolValue>> responses = new ArrayList<>();
-    for (int shard = 0; shard < controller.getShardMap().getShardCount(table); shard++) {
-      AwaitCompactionRequest shardRequest = request.setShard(shard).build();
-      responses.add(
-          NodeCalls.pollUntil(
-                  () ->
-                      controller
-                          .getRouter()
-                          .callLeader(
-                              shardRequest.getShard(),
-                              LoadMethods.AWAIT_COMPACTION,
-                              shardRequest,
-                              LoadMethods.COMPACTION_TIMEOUT),
-                  isRunning ->
-                      !isRunning.getValue() || calls.scheduler().getNanoTime() - deadlineNanos > 0)
-              .exceptionally(_ -> BoolValue.of(false)));
-    }
+    List<Integer> shards =
+        IntStream.range(0, controller.getShardMap().getShardCount(table)).boxed().toList();
     try {
-      var _ = calls.awaitAll(responses);
+      while (!shards.isEmpty() && calls.scheduler().getNanoTime() - deadlineNanos <= 0) {
+        List<Integer> runningShards = findCompactingShards(request, shards);
+        // Polling all shards each second would be half of a load's calls.
+        List<Integer> awaitedShard = runningShards.stream().limit(1).toList();
+        shards = runningShards.subList(awaitedShard.size(), runningShards.size());
+        while (!awaitedShard.isEmpty() && calls.scheduler().getNanoTime() - deadlineNanos <= 0) {
+          awaitedShard = findCompactingShards(request, awaitedShard);
+        }
+      }
     } catch (FdRepairException _) {
       // An interrupt ends only the wait. The thread keeps its interrupt status.
     }
+  }
+
+  /** Polls {@code shards} once, and returns those that are still compacting. */
+  private List<Integer> findCompactingShards(
+      AwaitCompactionRequest.Builder request, List<Integer> shards) {
+    List<BoolValue> responses =
+        calls.awaitAll(
+            shards.stream()
+                .map(shard ->
+                    controller
+                        .getRouter()
+                        .callLeader(
+                            shard,
+                            LoadMethods.AWAIT_COMPACTION,
+                            request.setShard(shard).build(),
+                            LoadMethods.COMPACTION_TIMEOUT)
+                        .exceptionally(_ -> BoolValue.of(false)))
+                .toList());
+    return IntStream.range(0, shards.size())
+        .filter(index -> responses.get(index).getValue())
+        .mapToObj(shards::get)
+        .toList();
   }
 }

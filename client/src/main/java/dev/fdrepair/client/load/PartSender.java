@@ -13,6 +13,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -149,6 +150,7 @@ public final class PartSender {
     private final @Nullable RowBlock[] openBlocks = new RowBlock[partitioner.getShardCount()];
     private final Queue<SentBlock> sentBlocks = new ArrayDeque<>();
     private final RowMapper mapper;
+    private Deque<byte[]> spareBuffers = new ArrayDeque<>();
     private int unacknowledgedBytes;
     private int unreportedRowCount;
 
@@ -172,6 +174,7 @@ public final class PartSender {
     }
 
     void sendSplit() {
+      spareBuffers = batcher.takeBuffers();
       reportProgress();
       source.readSplit(
           split,
@@ -232,9 +235,11 @@ public final class PartSender {
       RowBlock block = openBlocks[shard];
       if (block == null || block.getFreeBytes() < maxSize) {
         sendBlock(shard);
+        int capacity = Math.max(blockBytes, maxSize);
         block =
-            new RowBlock(
-                sourceTag, Math.max(blockBytes, maxSize), /* isPreallocated= */ block != null);
+            spareBuffers.isEmpty()
+                ? new RowBlock(sourceTag, capacity, /* isPreallocated= */ block != null)
+                : new RowBlock(sourceTag, capacity, spareBuffers.pop());
         openBlocks[shard] = block;
       }
       block.addRow(buffer, offsets, lengths, sourceTag, maxSize);
@@ -257,7 +262,7 @@ public final class PartSender {
           openBlocks[shard] = null;
         }
       }
-      batcher.addBlocks(blocks);
+      batcher.addBlocks(blocks, spareBuffers);
       batchedBlocks.removeIf(block -> block.state() == Future.State.SUCCESS);
     }
 
@@ -278,11 +283,17 @@ public final class PartSender {
     }
 
     private AppendBlockRequest createRequest(int shard, int nodeId, RowBlock block) {
-      return block
-          .createRequest(compressesFor.test(nodeId))
-          .setId(plan.getId())
-          .setShard(shard)
-          .build();
+      AppendBlockRequest request =
+          block
+              .createRequest(compressesFor.test(nodeId))
+              .setId(plan.getId())
+              .setShard(shard)
+              .build();
+      byte[] spareBuffer = block.getSpareBuffer();
+      if (spareBuffer != null) {
+        spareBuffers.push(spareBuffer);
+      }
+      return request;
     }
 
     private void awaitAcknowledgements(int maxUnacknowledgedBytes) {

@@ -11,6 +11,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.ZstdFrames;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Rows for one shard in the block format of this package. Not thread-safe. */
 public final class RowBlock {
@@ -20,19 +21,25 @@ public final class RowBlock {
   private static final int SPARE_CAPACITY_DIVISOR = 8;
   private static final int MAX_TAG_BYTES = 10;
   private static final int MAX_LENGTH_BYTES = 5;
-  private static final long GROWTH_FACTOR = 4;
+  private static final long GROWTH_FACTOR = 2;
 
   private final long blockId;
   private final int capacity;
   private byte[] bytes;
   private int size;
+  private boolean isBufferShared;
 
   /**
    * Unless {@code isPreallocated}, the buffer grows on demand, because a small load has few rows
    * for each of many shards.
    */
   RowBlock(long blockId, int capacity, boolean isPreallocated) {
-    bytes = new byte[isPreallocated ? capacity : 0];
+    this(blockId, capacity, new byte[isPreallocated ? capacity : 0]);
+  }
+
+  /** Creates a block that starts with the result of an earlier one's {@link #getSpareBuffer}. */
+  RowBlock(long blockId, int capacity, byte[] buffer) {
+    bytes = buffer;
     this.blockId = blockId;
     this.capacity = capacity;
   }
@@ -118,6 +125,13 @@ public final class RowBlock {
     size += output.getTotalBytesWritten();
   }
 
+  /**
+   * After {@link #createRequest}, returns the buffer if it is ordinary and the request has a copy.
+   */
+  byte @Nullable [] getSpareBuffer() {
+    return isBufferShared || bytes.length > MAX_ORDINARY_BYTES ? null : bytes;
+  }
+
   /** Returns a request with the block's id and rows, which retains little spare capacity. */
   AppendBlockRequest.Builder createRequest(boolean compresses) {
     AppendBlockRequest.Builder request = AppendBlockRequest.newBuilder().setBlockId(blockId);
@@ -126,9 +140,9 @@ public final class RowBlock {
           .setUncompressedSize(size)
           .setRows(UnsafeByteOperations.unsafeWrap(ZstdFrames.compressBytes(bytes, size)));
     }
-    boolean isNearlyFull = bytes.length - size <= size / SPARE_CAPACITY_DIVISOR;
+    isBufferShared = bytes.length - size <= size / SPARE_CAPACITY_DIVISOR;
     return request.setRows(
-        isNearlyFull
+        isBufferShared
             ? UnsafeByteOperations.unsafeWrap(bytes, 0, size)
             : ByteString.copyFrom(bytes, 0, size));
   }

@@ -13,6 +13,9 @@ import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.Transport;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
@@ -23,6 +26,11 @@ import java.util.stream.Stream;
 public final class RowPartitioner {
   /** A row is sent in one request. The shard's leader applies the limit of its heap. */
   private static final int MAX_ROW_BYTES = Transport.MAX_MESSAGE_BYTES - (1 << 20);
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final long NON_ASCII_BITS = 0x8080808080808080L;
+  private static final int MAX_RANGE_FACTOR = 8;
 
   private final Partitioner partitioner;
   private final List<String> cellNames;
@@ -100,12 +108,38 @@ public final class RowPartitioner {
                         : ""));
       }
     }
-    for (int cell = 0; cell < lengths.length; cell++) {
+    boolean isAscii = isAscii(buffer, offsets, lengths);
+    for (int cell = 0; !isAscii && cell < lengths.length; cell++) {
       if (lengths[cell] > 0 && !Utf8.isWellFormed(buffer, offsets[cell], lengths[cell])) {
         throw UnicodeText.createUtf8Error("the cell \"" + cellNames.get(cell) + "\"");
       }
     }
     return checkSize(lengths);
+  }
+
+  /**
+   * Tests the range around all cells a word at a time. It returns false for cells that lie far
+   * apart, and for other bytes between them.
+   */
+  private static boolean isAscii(byte[] buffer, int[] offsets, int[] lengths) {
+    int start = buffer.length;
+    int end = 0;
+    long cellBytes = 0;
+    for (int cell = 0; cell < lengths.length; cell++) {
+      if (lengths[cell] > 0) {
+        start = Math.min(start, offsets[cell]);
+        end = Math.max(end, offsets[cell] + lengths[cell]);
+        cellBytes += lengths[cell];
+      }
+    }
+    if (end - start < Long.BYTES || end - start > MAX_RANGE_FACTOR * cellBytes) {
+      return false;
+    }
+    long bits = (long) WORDS.get(buffer, end - Long.BYTES);
+    for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
+      bits |= (long) WORDS.get(buffer, offset);
+    }
+    return (bits & NON_ASCII_BITS) == 0;
   }
 
   private int checkSize(int[] lengths) {

@@ -20,6 +20,7 @@ import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,14 +221,17 @@ final class ShardStager {
 
   /** Gives the table's other loads the time to join this staged one, which holds the lock. */
   void awaitPendingLoads() {
-    // The shard that was staged last is the likeliest to have kept its leader.
-    Staging staging = stagings.getLast();
+    // The other loads may not have opened a shard on its new leader yet. Among equals, the shard
+    // that was staged last is the likeliest to have kept its leader.
+    ToIntFunction<Staging> pendingCounter =
+        staged -> requireNonNull(stagedShards.get(staged.shard)).getPendingLoadCount();
+    Staging staging = Collections.max(stagings.reversed(), Comparator.comparingInt(pendingCounter));
     var request =
         FinishShardRequest.newBuilder().setId(staging.attemptId).setShard(staging.shard).build();
     CommitDelay.awaitPendingLoads(
         calls.scheduler(),
         uploadTime,
-        requireNonNull(stagedShards.get(staging.shard)).getPendingLoadCount(),
+        pendingCounter.applyAsInt(staging),
         () -> calls.scheduler().await(finishShard(staging.nodeId, request)).getPendingLoadCount());
   }
 

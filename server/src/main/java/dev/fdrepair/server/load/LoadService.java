@@ -258,7 +258,7 @@ public final class LoadService {
     return context
         .shards()
         .getLocalShard(shard)
-        .awaitStagingBase(context.getScheduler(), id, LongPoll.MAX_WAIT);
+        .awaitStagingBase(context.getScheduler(), id, LongPoll.MAX_SILENT_WAIT);
   }
 
   /** Returns the attempt {@code id}, which replaces any earlier attempt of its upload. */

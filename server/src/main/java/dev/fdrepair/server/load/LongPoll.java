@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 public final class LongPoll {
   static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
+  /** For a poll without progress to report. A client has one per load and shard. */
+  static final Duration MAX_SILENT_WAIT = Duration.ofSeconds(5);
+
   private LongPoll() {}
 
   /** Yields {@code result}, or the value of {@code progress} if that takes more than a second. */
