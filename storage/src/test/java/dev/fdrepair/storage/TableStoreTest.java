@@ -256,6 +256,10 @@ class TableStoreTest {
 
   @Test
   void compactionWaitsUntilAPassHasCommitted() {
+    // The base of a small load has no list file.
+    fixture.putCell("0", ZIP, "60600");
+    fixture.store.requestCompaction();
+    fixture.scheduler.runTasks();
     long passId = fixture.addMarker();
     IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "60601"));
     fixture.store.stagePatch(passId, PatchWriter.NO_FILE);

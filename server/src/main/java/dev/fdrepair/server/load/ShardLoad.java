@@ -154,7 +154,7 @@ final class ShardLoad {
   /** Starts to write the remaining rows unless that has started, and polls it. */
   CompletableFuture<FinishShardResponse> finishUpload(FinishShardRequest request) {
     startLastSegment(request);
-    return pollResult(uploadResult);
+    return pollResult(request, uploadResult);
   }
 
   /** Starts to stage the rows unless that has started, and polls it. The load holds the lock. */
@@ -187,7 +187,7 @@ final class ShardLoad {
         stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
       });
     }
-    return pollResult(outcome);
+    return pollResult(request, outcome);
   }
 
   private void startLastSegment(FinishShardRequest request) {
@@ -216,7 +216,9 @@ final class ShardLoad {
   private void completeUpload(LoadWriter openWriter) {
     if (!plan.hasIfNewerColumn() || Release.getActiveVersion().appliesEventsAtCommit()) {
       uploadedLoad = openWriter.finish();
-      replicateFile(uploadedLoad.fileName());
+      if (!unstagedFiles.contains(uploadedLoad.fileName())) {
+        replicateFile(uploadedLoad.fileName());
+      }
     }
     uploadSpan.setField("rows", workers.getRowCount()).markDone();
     Futures.onCompletion(uploadResult, (_, _) -> uploadSpan.close());
@@ -231,9 +233,12 @@ final class ShardLoad {
                     .build()));
   }
 
+  /** A client shows the progress of a shard only if that reads its rows itself. */
   private CompletableFuture<FinishShardResponse> pollResult(
-      CompletableFuture<FinishShardResponse> result) {
-    return LongPoll.awaitResult(context.getScheduler(), result, () -> createProgress().build())
+      FinishShardRequest request, CompletableFuture<FinishShardResponse> result) {
+    Duration maxWait = request.hasSource() ? LongPoll.MAX_WAIT : LongPoll.MAX_SILENT_WAIT;
+    return LongPoll.awaitResult(
+            context.getScheduler(), result, maxWait, () -> createProgress().build())
         .exceptionallyCompose(ShardLoad::createFinalFailure);
   }
 

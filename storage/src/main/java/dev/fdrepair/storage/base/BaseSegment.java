@@ -20,6 +20,7 @@ import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.proto.StoredKeyFormats;
 import dev.fdrepair.storage.segment.KeyFormats;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -92,9 +93,19 @@ public final class BaseSegment implements RowBatch {
 
   /** Moves the rows of {@code builder} into a new, fsynced file. */
   public static BaseSegment writeDurably(TableFiles files, SegmentBuilder builder) {
+    return writeDurably(files, builder, /* embeddedList= */ null);
+  }
+
+  /** See {@link SegmentList#encodeEmbeddedList}. */
+  public static BaseSegment writeDurably(
+      TableFiles files, SegmentBuilder builder, @Nullable SegmentListMetadata embeddedList) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      return open(
-          files, writer.finishDurably(builder.writeSegment(writer, builder.selectCompression())));
+      SegmentFileMetadata.Builder metadata =
+          builder.writeSegment(writer, builder.selectCompression()).toBuilder();
+      if (embeddedList != null) {
+        metadata.setLoad(embeddedList);
+      }
+      return open(files, writer.finishDurably(metadata.build()));
     }
   }
 

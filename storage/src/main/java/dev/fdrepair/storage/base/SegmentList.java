@@ -6,7 +6,9 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import dev.fdrepair.storage.proto.SegmentListEntry;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -74,16 +76,46 @@ public record SegmentList(
       List<TableSegment> segments,
       List<RowActions> actions,
       LoadOptions options) {
-    SegmentListMetadata.Builder metadata =
-        encodeSegments(segments)
-            .addAllLoadColumns(options.columns())
-            .setExactOrder(true)
-            .setUpdateOnly(options.isUpdateOnly());
-    options.ifNewerColumn().ifPresent(metadata::setIfNewerColumn);
+    SegmentListMetadata.Builder metadata = addLoadOptions(encodeSegments(segments), options);
     for (int index = 0; index < actions.size(); index++) {
       metadata.getSegmentsBuilder(index).setActions(actions.get(index).toMessage());
     }
     return files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
+  }
+
+  /** Returns the list that a load's only segment, which has no deleted row, keeps in its file. */
+  public static SegmentListMetadata encodeEmbeddedList(RowActions actions, LoadOptions options) {
+    return addLoadOptions(SegmentListMetadata.newBuilder(), options)
+        .addSegments(SegmentListEntry.newBuilder().setActions(actions.toMessage()))
+        .build();
+  }
+
+  /** Opens the list {@code fileName}, which is a list file or a segment with an embedded list. */
+  public static FramedFile openListFile(TableFiles files, String fileName) {
+    return files.openFile(
+        fileName,
+        FileKind.SEGMENT.matchesName(fileName) ? FileKind.SEGMENT : FileKind.SEGMENT_LIST);
+  }
+
+  /** Returns the list in a result of {@link #openListFile}. */
+  public static SegmentListMetadata parseList(FramedFile file) {
+    if (!FileKind.SEGMENT.matchesName(file.getName())) {
+      return file.parseMetadata(SegmentListMetadata.parser());
+    }
+    SegmentListMetadata.Builder list =
+        file.parseMetadata(SegmentFileMetadata.parser()).getLoad().toBuilder();
+    file.checkFormat(list.getSegmentsCount() == 1, "it has no embedded list of one segment");
+    list.getSegmentsBuilder(0).setFileName(file.getName());
+    return list.build();
+  }
+
+  private static SegmentListMetadata.Builder addLoadOptions(
+      SegmentListMetadata.Builder metadata, LoadOptions options) {
+    options.ifNewerColumn().ifPresent(metadata::setIfNewerColumn);
+    return metadata
+        .addAllLoadColumns(options.columns())
+        .setExactOrder(true)
+        .setUpdateOnly(options.isUpdateOnly());
   }
 
   private static SegmentListMetadata.Builder encodeSegments(List<TableSegment> segments) {

@@ -18,6 +18,7 @@ import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.load.EventChainBuilder.EventChain;
 import dev.fdrepair.storage.merge.EventReplay;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class LoadWriter implements AutoCloseable {
   /** The length of a cell that keeps the stored value, and is NULL in an inserted row. */
   public static final int KEPT_LENGTH = -2;
 
+  /** The source tags of a first segment of this size stay on the heap. */
+  private static final int MAX_SMALL_ROW_COUNT = 1 << 15;
+
   private final TableFiles files;
   private final LoadOptions options;
   private final Consumer<String> onSegmentWritten;
@@ -72,6 +77,9 @@ public final class LoadWriter implements AutoCloseable {
 
   /** The output of the {@link RowCombiner}. Null while rows can be added. */
   private @Nullable List<TaggedSegment> combinedSegments;
+
+  /** The segment whose embedded list is that of the load, unless another segment follows. */
+  private @Nullable BaseSegment listingSegment;
 
   /** Creates a writer that passes the name of each fsynced segment to {@code onSegmentWritten}. */
   public LoadWriter(TableFiles files, LoadOptions options, Consumer<String> onSegmentWritten) {
@@ -321,12 +329,17 @@ public final class LoadWriter implements AutoCloseable {
     List<TaggedSegment> tagged = ReadScope.readVerified(() -> combineRows(/* layers= */ null));
     List<TableSegment> segments = Lists.transform(tagged, TaggedSegment::rows);
     String fileName =
-        SegmentList.writeLoad(
-            files, segments, Lists.transform(tagged, TaggedSegment::actions), options);
+        listingSegment != null
+                && tagged.size() == 1
+                && listingSegment.equals(segments.getFirst().base())
+            ? listingSegment.getFileName()
+            : SegmentList.writeLoad(
+                files, segments, Lists.transform(tagged, TaggedSegment::actions), options);
     return new StagedLoad(
         fileName,
         Stream.concat(
                 segments.stream().map(segment -> segment.base().getFileName()), Stream.of(fileName))
+            .distinct()
             .toList(),
         segments.stream().mapToLong(TableSegment::getLiveRowCount).sum());
   }
@@ -380,13 +393,27 @@ public final class LoadWriter implements AutoCloseable {
             ? duplicates.resolveWithinSegment(builder, keyHashes, sourceTags)
             : (BitSet) earlierEventRows.clone();
     builder.excludeFromIndex(duplicateRows);
-    var segment = new TableSegment(BaseSegment.writeDurably(files, builder), WriteStamp.NONE);
+    RowActions rowActions = actions.finishSegment();
+    // For a small load, each further file costs about as much as its rows.
+    boolean isSmallStart =
+        sourceTags.size() <= MAX_SMALL_ROW_COUNT && duplicates.getSegments().isEmpty();
+    boolean embedsList =
+        isSmallStart && duplicateRows.isEmpty() && Release.getActiveVersion().embedsLoadLists();
+    BaseSegment base =
+        BaseSegment.writeDurably(
+            files,
+            builder,
+            embedsList ? SegmentList.encodeEmbeddedList(rowActions, options) : null);
+    if (embedsList) {
+      listingSegment = base;
+    }
+    var segment = new TableSegment(base, WriteStamp.NONE);
     onSegmentWritten.accept(segment.base().getFileName());
     var tagged =
         new TaggedSegment(
             segment.withDeletedRows(duplicateRows),
-            actions.finishSegment(),
-            files.spillLongs(FileKind.SOURCE_TAGS, sourceTags));
+            rowActions,
+            isSmallStart ? new LongArrayList(sourceTags)::getLong : spillSourceTags());
     if (combinedSegments == null) {
       ReadScope.runVerified(() -> duplicates.addSegment(tagged, keyHashes));
     } else {
@@ -394,6 +421,11 @@ public final class LoadWriter implements AutoCloseable {
     }
     sourceTags.clear();
     earlierEventRows.clear();
+  }
+
+  private IntToLongFunction spillSourceTags() {
+    SectionSlice tags = files.spillLongs(FileKind.SOURCE_TAGS, sourceTags);
+    return row -> tags.readLong((long) row * Long.BYTES, tags.getReads());
   }
 
   private static void checkColumns(Schema schema, LoadOptions options) {

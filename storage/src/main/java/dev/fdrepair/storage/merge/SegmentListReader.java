@@ -46,8 +46,8 @@ public final class SegmentListReader {
    * committed load.
    */
   public Load readList(String fileName, WriteStamp commit) {
-    FramedFile file = files.openFile(fileName, FileKind.SEGMENT_LIST);
-    SegmentListMetadata metadata = file.parseMetadata(SegmentListMetadata.parser());
+    FramedFile file = SegmentList.openListFile(files, fileName);
+    SegmentListMetadata metadata = SegmentList.parseList(file);
     List<TableSegment> segments =
         metadata.getSegmentsList().stream().map(this::readSegment).toList();
     for (TableSegment segment : segments) {

@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.IndexFile;
 import dev.fdrepair.storage.base.RowActions;
+import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
@@ -41,6 +42,10 @@ final class ListSplitter {
   private final SplitContext context;
   private final TableFiles files;
   private final Map<String, List<String>> partsByName = new ConcurrentHashMap<>();
+
+  /** A list that is embedded in a segment has that segment's name. */
+  private final Map<String, List<String>> partsByListName = new HashMap<>();
+
   private final Map<String, RowOwners> ownersBySegment = new ConcurrentHashMap<>();
   private final Map<DeltaReference, List<Optional<DeltaReference>>> partsByDelta = new HashMap<>();
   private final Map<IndexReference, List<Optional<IndexReference>>> partsByIndex =
@@ -56,14 +61,14 @@ final class ListSplitter {
 
   /** Returns each child's list, or {@link #NO_FILE} if it has neither rows nor tombstones. */
   List<String> splitList(String name) {
-    List<String> parts = partsByName.get(name);
+    List<String> parts = partsByListName.get(name);
     if (parts == null) {
-      FramedFile file = files.openFile(name, FileKind.SEGMENT_LIST);
-      SegmentListMetadata list = file.parseMetadata(SegmentListMetadata.parser());
+      FramedFile file = SegmentList.openListFile(files, name);
+      SegmentListMetadata list = SegmentList.parseList(file);
       splitSegments(list.getSegmentsList());
       splitDeltas(list.getSegmentsList());
       parts = context.mapChildren(child -> writeList(list, file.getFormatVersion(), child));
-      partsByName.put(name, parts);
+      partsByListName.put(name, parts);
     }
     return parts;
   }

@@ -15,6 +15,7 @@ import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadFiles;
 import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.merge.Load;
@@ -284,12 +285,9 @@ class LoadEventsTest {
   void undoRemovesTheUnrecordedTombstonesOfAnEarlierRelease() {
     loadLines("0 u a,1,Ann,DE1", "0 d c,9,?,?");
     SegmentListMetadata list =
-        fixture
-            .files
-            .openFile(
-                stageLines(Stream.of("0 d a,5,?,?", "0 d b,5,?,?")).fileName(),
-                FileKind.SEGMENT_LIST)
-            .parseMetadata(SegmentListMetadata.parser());
+        SegmentList.parseList(
+            SegmentList.openListFile(
+                fixture.files, stageLines(Stream.of("0 d a,5,?,?", "0 d b,5,?,?")).fileName()));
     try (FramedFile.Writer file =
         fixture
             .files

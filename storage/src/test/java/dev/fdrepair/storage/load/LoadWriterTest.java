@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.StoreFixture;
@@ -118,6 +119,23 @@ class LoadWriterTest {
 
   private LoadOptions createIfNewerOptions() {
     return new LoadOptions(fixture.allColumns, DuplicatePolicy.NEWEST, OptionalInt.of(2));
+  }
+
+  @Test
+  void smallLoadIsOneFileThatKeepsItsOptionsAcrossARestart() {
+    fixture.loadRows(List.of(createRow("a", "stored", "2"), createRow("b", "stored", "2")));
+    StagedLoad load =
+        fixture.writeLoad(
+            createIfNewerOptions(),
+            List.of(createRow("a", "old", "1"), createRow("b", "new", "3")));
+    fixture.store.stageLoad(9, load.fileName());
+    fixture.restoreStore(fixture.takeCheckpoint());
+
+    fixture.commitOperation(9);
+
+    assertThat(load.files()).hasSize(Release.getActiveVersion().embedsLoadLists() ? 1 : 2);
+    assertThat(fixture.scanLiveRows())
+        .containsExactly(createRow("a", "stored", "2"), createRow("b", "new", "3"));
   }
 
   @Test

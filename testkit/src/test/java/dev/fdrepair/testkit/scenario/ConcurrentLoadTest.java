@@ -73,6 +73,18 @@ class ConcurrentLoadTest {
   }
 
   @Test
+  void smallLoadTakesOneFileRequestAndOneChunkPerFollower() {
+    List<String> methods = new ArrayList<>();
+    fixture.simulation.getNetwork().setRequestListener(methods::add);
+
+    var _ = awaitAll(startFeeds(1, Duration.ZERO));
+
+    int followerCount = 2 * fixture.client.getControllerClient().getShardMap().getShardCount();
+    assertThat(methods).filteredOn("files.fetch"::equals).hasSize(followerCount);
+    assertThat(methods).filteredOn("files.readChunk"::equals).hasSize(followerCount);
+  }
+
+  @Test
   void loadsWhoseUploadsEndSecondsApartShareOneCommit() {
     var _ =
         awaitAll(

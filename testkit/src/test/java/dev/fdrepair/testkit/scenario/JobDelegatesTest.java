@@ -72,7 +72,8 @@ class JobDelegatesTest {
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
       int victim = GROUP_SIZE * random.nextInt(2, NODE_COUNT / GROUP_SIZE + 1) - 1 - trial % 2;
       // The calls before the poll take about 6 ms, and the job 100 ms.
-      Duration delay = Duration.ofNanos(random.nextLong(random.nextBoolean() ? 6_000_000 : 100_000_000));
+      Duration delay =
+          Duration.ofNanos(random.nextLong(random.nextBoolean() ? 6_000_000 : 100_000_000));
       fixture.runOnNextRequest(
           "job.delegate",
           () -> fixture.simulation.schedule(delay, () -> injectFault(fault, victim)));
