@@ -1,7 +1,8 @@
 package dev.fdrepair.storage.column;
 
 import dev.fdrepair.core.Value;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * after another keeps a single hash table in the processor's cache, instead of one per column.
  *
  * <p>A cell is one signed byte with its length and then its bytes. The byte is {@link #NULL_LENGTH}
- * for NULL, and {@link #LONG_VALUE_MARKER} before a 4-byte length. Confined to one thread.
+ * for NULL, and {@link #LONG_VALUE_MARKER} before a 4-byte length. The cells are in pages of
+ * growing size, because growing one array would allocate and copy three times their bytes. Confined
+ * to one thread.
  */
 public final class ColumnBuilder {
   static final int NULL_LENGTH = -1;
 
-  /** The array extends this far beyond the start of every cell. */
+  /** A page extends this far beyond the start of every cell. */
   static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
 
   private static final int FIXED_COPY_BYTES = 3 * Long.BYTES;
@@ -26,8 +29,29 @@ public final class ColumnBuilder {
   /** The builders of a wider table share the fixed buffers of this many columns. */
   private static final int MAX_FULL_SIZE_COLUMN_COUNT = 128;
 
-  private byte[] cells = ByteArrays.EMPTY_ARRAY;
+  /** A new page has this share of the earlier ones' bytes, which bounds the spare capacity. */
+  private static final int PAGE_SIZE_DIVISOR = 2;
+
+  /** Some whole cells, at the start of {@link #bytes}. */
+  static final class Page {
+    final byte[] bytes;
+    int byteCount;
+
+    private Page(int capacity) {
+      bytes = new byte[capacity + SHORT_VALUE_BYTES];
+    }
+
+    private int getFreeBytes() {
+      return bytes.length - SHORT_VALUE_BYTES - byteCount;
+    }
+  }
+
+  /** Those after {@link #pageIndex} are empty. */
+  private final List<Page> pages = new ArrayList<>(0);
+
+  private int pageIndex;
   private int byteCount;
+  private int expectedByteCount;
   private int rowCount;
   private final IntConsumer longValueListener;
 
@@ -88,32 +112,37 @@ public final class ColumnBuilder {
     return rowCount;
   }
 
-  /** Returns the heap bytes that the cells occupy, without the array's spare capacity. */
+  /** Returns the heap bytes that the cells occupy, without the pages' spare capacity. */
   public int getByteCount() {
     return byteCount + stagedByteCount;
   }
 
-  /** Sizes the array for a little more than {@code factor} times the cells that it has. */
+  /** Sizes the next page for a little more than {@code factor} times the cells so far. */
   public void expectGrowth(double factor) {
-    cells =
-        ByteArrays.ensureCapacity(
-            cells, (int) (1.1 * factor * getByteCount()) + SHORT_VALUE_BYTES, byteCount);
+    expectedByteCount = (int) (1.1 * factor * getByteCount());
   }
 
-  /** Removes all cells. Keeps the array only if it was well used, which bounds idle capacity. */
+  /** Removes all cells. Keeps the pages only if they were well used, which bounds idle capacity. */
   public void clear() {
-    if (cells.length > Math.max(maxIdleBytes, 2L * byteCount)) {
-      cells = ByteArrays.EMPTY_ARRAY;
+    long capacity = 0;
+    for (Page page : pages) {
+      capacity += page.bytes.length;
+      page.byteCount = 0;
     }
+    if (capacity > Math.max(maxIdleBytes, 2L * byteCount)) {
+      pages.clear();
+    }
+    pageIndex = 0;
     byteCount = 0;
+    expectedByteCount = 0;
     stagedByteCount = 0;
     rowCount = 0;
   }
 
-  /** Returns an array that starts with all cells. */
-  byte[] flushAndGetBytes() {
+  /** Returns the pages with all cells, of which some may be empty. */
+  List<Page> flushAndGetPages() {
     flushStaging();
-    return cells;
+    return pages;
   }
 
   private void endCell(int stagingEnd) {
@@ -125,22 +154,39 @@ public final class ColumnBuilder {
   }
 
   private void addLongValue(byte[] bytes, int offset, int length) {
-    staging[stagedByteCount] = LONG_VALUE_MARKER;
-    ByteStrings.storeWord(staging, stagedByteCount + 1, length);
-    endCell(stagedByteCount + 1 + Integer.BYTES);
     flushStaging();
-    appendBytes(bytes, offset, length);
+    Page page = reserveBytes(1 + Integer.BYTES + length);
+    page.bytes[page.byteCount] = LONG_VALUE_MARKER;
+    ByteStrings.storeWord(page.bytes, page.byteCount + 1, length);
+    System.arraycopy(bytes, offset, page.bytes, page.byteCount + 1 + Integer.BYTES, length);
+    page.byteCount += 1 + Integer.BYTES + length;
+    rowCount++;
     longValueListener.accept(length);
   }
 
   private void flushStaging() {
-    appendBytes(staging, 0, stagedByteCount);
-    stagedByteCount = 0;
+    if (stagedByteCount > 0) {
+      Page page = reserveBytes(stagedByteCount);
+      System.arraycopy(staging, 0, page.bytes, page.byteCount, stagedByteCount);
+      page.byteCount += stagedByteCount;
+      stagedByteCount = 0;
+    }
   }
 
-  private void appendBytes(byte[] bytes, int offset, int length) {
-    cells = ByteArrays.grow(cells, byteCount + length + SHORT_VALUE_BYTES);
-    System.arraycopy(bytes, offset, cells, byteCount, length);
+  /** Counts {@code length} further bytes, and returns the page that has room for them. */
+  private Page reserveBytes(int length) {
+    while (pageIndex < pages.size() && pages.get(pageIndex).getFreeBytes() < length) {
+      if (pages.get(pageIndex).byteCount == 0) {
+        pages.remove(pageIndex);
+      } else {
+        pageIndex++;
+      }
+    }
+    if (pageIndex == pages.size()) {
+      int capacity = Math.max(byteCount / PAGE_SIZE_DIVISOR, expectedByteCount - byteCount);
+      pages.add(new Page(Math.max(length, capacity)));
+    }
     byteCount += length;
+    return pages.get(pageIndex);
   }
 }

@@ -33,6 +33,21 @@ class ColumnEncodingTest {
   }
 
   @Test
+  void reusedPagesTakeCellsOfAnyLength() {
+    for (int segment = 0; segment < 20; segment++) {
+      List<Value> values =
+          random
+              .ints(random.nextInt(2_000, 3_000))
+              .mapToObj(seed -> generateValue(seed, seed % 500 == 0 ? 30_000 : 40, 26))
+              .toList();
+      EncodedColumn column = encodeColumn(values);
+
+      assertThat(IntStream.range(0, values.size()).mapToObj(column::getValue).toList())
+          .isEqualTo(values);
+    }
+  }
+
+  @Test
   void packedIntegersRoundTripAtEveryBitWidth() {
     for (int bitWidth = 0; bitWidth < Integer.SIZE; bitWidth++) {
       int[] values = random.longs(131, 0, 1L << bitWidth).mapToInt(value -> (int) value).toArray();
