@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.load.BadRowListener;
@@ -313,7 +314,11 @@ public final class InputFiles implements RowSource {
   @Override
   public void readSplit(int split, RowSink sink, BadRowListener badRows) {
     int fileIndex = getFileIndex(split);
-    var reorderingSink = new ReorderingSink(getColumnMapping(fileIndex), columnNames.size(), sink);
+    List<Integer> mapping = getColumnMapping(fileIndex);
+    RowSink reorderingSink =
+        mapping.size() == columnNames.size() && Ordering.natural().isStrictlyOrdered(mapping)
+            ? sink
+            : new ReorderingSink(mapping, columnNames.size(), sink);
     try {
       files
           .get(fileIndex)
@@ -426,6 +431,9 @@ public final class InputFiles implements RowSource {
   }
 
   private void unifyParquetTypes(List<StoredTypes> otherTypes) {
+    if (otherTypes.isEmpty() && !Iterables.any(files, ParquetFile.class::isInstance)) {
+      return;
+    }
     List<ParquetColumnTypes> columnTypes =
         new ArrayList<>(
             collectParquetTypes(

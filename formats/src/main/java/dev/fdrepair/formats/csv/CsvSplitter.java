@@ -131,12 +131,12 @@ final class CsvSplitter {
     }
 
     Scan scanRecords() {
-      byte[] buffer = new byte[BUFFER_BYTES];
+      byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
       try (InputStream bytes = Files.newInputStream(input.path())) {
         bytes.skipNBytes(offset);
-        int length = start < minEnd ? bytes.read(buffer) : 0;
+        int length = start < minEnd ? bytes.read(buffer, 0, BUFFER_BYTES) : 0;
         while (length > 0 && !scanBytes(buffer, length)) {
-          length = bytes.read(buffer);
+          length = bytes.read(buffer, 0, BUFFER_BYTES);
         }
         return new Scan(start, offset, lineCount);
       } catch (IOException failure) {
@@ -148,6 +148,7 @@ final class CsvSplitter {
      * Advances {@code offset} over the buffer, and returns whether it stopped at a record's end.
      */
     private boolean scanBytes(byte[] buffer, int length) {
+      buffer[length] = '\n';
       for (int index = findSpecialByte(buffer, 0, length);
           index < length;
           index = findSpecialByte(buffer, index + 1, length)) {
@@ -199,6 +200,10 @@ final class CsvSplitter {
     }
 
     private int findSpecialByte(byte[] buffer, int startIndex, int endIndex) {
+      if (!dialect.hasEscape()) {
+        byte target = quote <= Byte.MAX_VALUE ? (byte) quote : (byte) '\n';
+        return ByteSearch.findByteOrLineBreak(buffer, startIndex, target);
+      }
       for (int index = startIndex; index < endIndex; index++) {
         byte current = buffer[index];
         if (current == quote || current == escape || current == '\n' || current == '\r') {

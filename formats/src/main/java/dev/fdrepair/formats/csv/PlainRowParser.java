@@ -8,9 +8,6 @@ import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.client.load.RowSink;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 
@@ -20,11 +17,7 @@ import java.util.Arrays;
  * The library reads all other lines from {@link #openStream}. Not thread-safe.
  */
 final class PlainRowParser {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int BUFFER_BYTES = 256 << 10;
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
   private static final int NOT_PLAIN = -1;
 
   private final byte delimiter;
@@ -191,36 +184,15 @@ final class PlainRowParser {
   }
 
   private int findByteOrLineBreak(int start, byte target) {
-    int index = start;
-    while (true) {
-      long word = (long) WORDS.get(buffer, index);
-      long difference = word ^ (LOW_BITS * target);
-      // The lowest bit marks the first byte that is the target or at most a carriage return.
-      long matches =
-          (((difference - LOW_BITS) & ~difference) | ((word - LOW_BITS * ('\r' + 1)) & ~word))
-              & HIGH_BITS;
-      if (matches == 0) {
-        index += Long.BYTES;
-        continue;
-      }
-      index += Long.numberOfTrailingZeros(matches) / Byte.SIZE;
-      if (buffer[index] == target || isLineBreak(index)) {
-        return index;
-      }
-      index++;
-    }
+    return ByteSearch.findByteOrLineBreak(buffer, start, target);
   }
 
   private boolean isLineBreak(int index) {
-    return buffer[index] == '\n' || buffer[index] == '\r';
+    return ByteSearch.isLineBreak(buffer[index]);
   }
 
   private boolean isValidText(int start, int end) {
-    long allBits = 0;
-    for (int index = start; index < end; index += Long.BYTES) {
-      allBits |= (long) WORDS.get(buffer, index);
-    }
-    return (allBits & HIGH_BITS) == 0 || Utf8.isWellFormed(buffer, start, end - start);
+    return ByteSearch.isAscii(buffer, start, end) || Utf8.isWellFormed(buffer, start, end - start);
   }
 
   /**
