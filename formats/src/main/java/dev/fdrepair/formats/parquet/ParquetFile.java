@@ -11,13 +11,11 @@ import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.TableFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +36,6 @@ import org.apache.parquet.column.page.DictionaryPageReadStore;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -231,11 +228,9 @@ public final class ParquetFile implements TableFile {
     long rowNumber = 1 + groups.stream().limit(split).mapToLong(BlockMetaData::getRowCount).sum();
     try (var reader = new ParquetFileReader(file, footer, createOptions(), file.newStream());
         PageReadStore group = reader.readRowGroup(split)) {
-      List<FieldReader> columns = openColumns(group, footer.getFileMetaData());
+      ParquetRowReader rows = openColumns(group, footer.getFileMetaData());
       for (long end = rowNumber + group.getRowCount(); rowNumber < end; rowNumber++) {
-        for (FieldReader column : columns) {
-          row.addCell(column.readCell());
-        }
+        rows.readRow(row);
         row.emitRow(sink, rowNumber);
       }
     } catch (FdRepairException sinkFailure) {
@@ -301,15 +296,12 @@ public final class ParquetFile implements TableFile {
         .build();
   }
 
-  private List<FieldReader> openColumns(PageReadStore group, FileMetaData metadata) {
+  private ParquetRowReader openColumns(PageReadStore group, FileMetaData metadata) {
+    var rows = new ParquetRowReader(schema);
     var store =
         new ColumnReadStoreImpl(
-            new NonEmptyPageStore(group),
-            new DummyRecordConverter(schema).getRootConverter(),
-            schema,
-            metadata.getCreatedBy());
+            new NonEmptyPageStore(group), rows.getConverter(), schema, metadata.getCreatedBy());
     List<ColumnReader> leaves = schema.getColumns().stream().map(store::getColumnReader).toList();
-    List<FieldReader> columns = new ArrayList<>();
     // A field creates the codecs of its leaves in the order of the schema.
     Iterator<ColumnDescriptor> descriptors = schema.getColumns().iterator();
     var calendar = new LegacyCalendar(metadata.getKeyValueMetaData());
@@ -330,24 +322,13 @@ public final class ParquetFile implements TableFile {
                               .createCodec(type)
                               .multiplyIntegers(factor)),
                       type));
-      columns.add(
-          new FieldReader(
-              field,
-              List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount())),
-              getType(column).isPrimitive() ? null : findConversion(column).orElse(null)));
+      rows.addColumn(
+          field,
+          leaves.subList(leafIndex, leafIndex + field.getLeafCount()),
+          getType(column).isPrimitive() ? null : findConversion(column).orElse(null));
       leafIndex += field.getLeafCount();
     }
-    return columns;
-  }
-
-  private record FieldReader(
-      ParquetField field, List<ColumnReader> leaves, @Nullable ArrowConversion nestedConversion) {
-    @Nullable Value readCell() throws IOException {
-      Value cell = field.readCell(leaves);
-      return cell == null || nestedConversion == null
-          ? cell
-          : Value.of(nestedConversion.formatter().apply(cell.toString()));
-    }
+    return rows;
   }
 
   /** Skips the pages without values, from which the library would try to read one. */
