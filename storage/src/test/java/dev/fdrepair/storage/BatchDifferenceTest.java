@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -39,14 +39,15 @@ final class BatchDifferenceTest {
     int[] rows = IntStream.range(0, versions.getFirst().getRowCount()).toArray();
     for (RowBatch batch : versions) {
       assertThat(batch.getBase()).isSameAs(versions.getFirst().getBase());
-      assertThat(batch.findDifferingRows(batch, CITY).isEmpty()).isTrue();
+      assertThat(batch.findDifferingRows(batch, CITY)).isEmpty();
       for (RowBatch other : versions) {
-        BitSet differingRows = batch.findDifferingRows(other, CITY);
+        int[] differingRows = batch.findDifferingRows(other, CITY);
+        assertThat(differingRows).isSorted().doesNotHaveDuplicates();
         assertThat(
                 IntStream.of(rows)
                     .filter(row ->
                         !Objects.equals(batch.getValue(row, CITY), other.getValue(row, CITY)))
-                    .allMatch(differingRows::get))
+                    .allMatch(row -> Arrays.binarySearch(differingRows, row) >= 0))
             .isTrue();
         assertThat(batch.computeHashDifference(other, CITY, hasher))
             .isEqualTo(

@@ -35,6 +35,9 @@ public final class CellHasher {
 
   /** Returns the sum of the hashes of the cells of the ascending {@code rows}. */
   public long sumHashes(ColumnVector column, int[] rows) {
+    if (rows.length == 0) {
+      return 0;
+    }
     long[] sum = new long[1];
     var _ =
         column.visitCells(
@@ -49,6 +52,22 @@ public final class CellHasher {
               return true;
             });
     return sum[0];
+  }
+
+  /**
+   * Returns the sum of the hashes of the first {@code rowCount} cells. It hashes each entry once.
+   */
+  public long sumAllHashes(ColumnVector column, int rowCount) {
+    long[] hashesByCode = new long[column.getDictionarySize()];
+    column.visitDictionary(
+        (code, bytes, offset, length) -> hashesByCode[code] = hashCell(bytes, offset, length));
+    int[] codes = new int[rowCount];
+    column.readCodes(0, rowCount, codes);
+    long sum = 0;
+    for (int code : codes) {
+      sum += hashesByCode[code];
+    }
+    return sum;
   }
 
   /**

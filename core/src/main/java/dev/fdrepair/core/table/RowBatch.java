@@ -73,13 +73,13 @@ public interface RowBatch {
   }
 
   /**
-   * Returns a new set of the rows, deleted ones too, whose cell may differ from that of {@code
-   * other}, which has the same base.
+   * Returns the ascending rows, deleted ones too, whose cell may differ from that of {@code other},
+   * which has the same base.
    */
-  default BitSet findDifferingRows(RowBatch other, int column) {
+  default int[] findDifferingRows(RowBatch other, int column) {
     BitSet rows = getOverlaidRows(column);
     rows.or(other.getOverlaidRows(column));
-    return rows;
+    return rows.stream().toArray();
   }
 
   /**

@@ -26,6 +26,9 @@ public final class RowMapping {
   /** The live rows that are not live under the same row number in the other snapshot. */
   private final BitSet displacedOldRows = new BitSet();
 
+  /** The same rows, for a merge that does not miss the cache. */
+  private int[] displacedOldRowList = {};
+
   private final BitSet displacedNewRows = new BitSet();
   private final Int2IntOpenHashMap newRowsByMovedRow = new Int2IntOpenHashMap();
 
@@ -58,6 +61,32 @@ public final class RowMapping {
     return oldRow
         - oldSnapshot.getFirstRow(batchIndex)
         + newSnapshot.getFirstRow(newBatchIndexes[batchIndex]);
+  }
+
+  /** Returns {@link #findNewRow} of each of the ascending {@code oldRows}. */
+  public int[] findNewRows(int[] oldRows) {
+    int[] newRows = new int[oldRows.length];
+    int nextDisplaced = 0;
+    for (int index = 0; index < oldRows.length; ) {
+      int batchIndex = oldSnapshot.findBatchIndex(oldRows[index]);
+      int endRow = oldSnapshot.getFirstRow(batchIndex + 1);
+      int shift =
+          newBatchIndexes[batchIndex] == NO_BATCH
+              ? 0
+              : newSnapshot.getFirstRow(newBatchIndexes[batchIndex])
+                  - oldSnapshot.getFirstRow(batchIndex);
+      for (; index < oldRows.length && oldRows[index] < endRow; index++) {
+        int row = oldRows[index];
+        while (nextDisplaced < displacedOldRowList.length
+            && displacedOldRowList[nextDisplaced] < row) {
+          nextDisplaced++;
+        }
+        boolean isDisplaced =
+            nextDisplaced < displacedOldRowList.length && displacedOldRowList[nextDisplaced] == row;
+        newRows[index] = isDisplaced ? newRowsByMovedRow.get(row) : row + shift;
+      }
+    }
+    return newRows;
   }
 
   /** Returns the new batch that has the base of an old one, or {@link #NO_BATCH}. */
@@ -118,6 +147,7 @@ public final class RowMapping {
 
   private void joinDisplacedRows(List<Integer> keyColumns) {
     int[] oldRows = displacedOldRows.stream().toArray();
+    displacedOldRowList = oldRows;
     int[] newRows = displacedNewRows.stream().toArray();
     long[] oldHashes = hashKeys(oldSnapshot, keyColumns, oldRows);
     long[] newHashes = hashKeys(newSnapshot, keyColumns, newRows);

@@ -16,6 +16,8 @@ import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.delta.ChangedCells;
+import dev.fdrepair.storage.delta.DecodedOverlay;
+import dev.fdrepair.storage.delta.OverlayHash;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.history.HistoryDecoder;
@@ -23,6 +25,7 @@ import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -98,8 +101,13 @@ public record TableSegment(
 
   @Override
   public ColumnVector getColumn(int column) {
+    return applyDeltas(deltas.size(), column);
+  }
+
+  /** Returns {@code column} as it is after the oldest {@code deltaCount} deltas. */
+  private ColumnVector applyDeltas(int deltaCount, int column) {
     ColumnVector vector = base.getCopiedColumn(column);
-    for (int i = 0; i < deltas.size(); i++) {
+    for (int i = 0; i < deltaCount; i++) {
       ChangedCells cells = deltas.get(i).findCells(column);
       vector = cells == null ? vector : cells.applyTo(vector);
     }
@@ -236,27 +244,24 @@ public record TableSegment(
   }
 
   @Override
-  public BitSet findDifferingRows(RowBatch other, int column) {
+  public int[] findDifferingRows(RowBatch other, int column) {
     var otherSegment = (TableSegment) other;
     int sharedCount = countSharedDeltas(otherSegment);
-    var rows = new BitSet();
-    for (TableSegment segment : List.of(this, otherSegment)) {
-      for (SegmentDelta delta : segment.deltas.subList(sharedCount, segment.deltas.size())) {
-        ChangedCells cells = delta.findCells(column);
-        if (cells != null) {
-          cells.assignRows(rows, _ -> true);
-        }
-      }
-    }
-    return rows;
+    return DecodedOverlay.findDifferingRows(
+        listChangedCells(sharedCount, column), otherSegment.listChangedCells(sharedCount, column));
   }
 
   @Override
   public long computeHashDifference(RowBatch other, int column, CellHasher hasher) {
     var otherSegment = (TableSegment) other;
     int sharedCount = countSharedDeltas(otherSegment);
-    return computeHashChange(sharedCount, column, hasher)
-        - otherSegment.computeHashChange(sharedCount, column, hasher);
+    ColumnVector sharedColumn = applyDeltas(sharedCount, column);
+    OverlayHash own =
+        OverlayHash.hashDeltas(sharedColumn, listChangedCells(sharedCount, column), hasher);
+    OverlayHash others =
+        OverlayHash.hashDeltas(
+            sharedColumn, otherSegment.listChangedCells(sharedCount, column), hasher);
+    return own.computeDifference(others, sharedColumn, hasher);
   }
 
   @Override
@@ -516,21 +521,18 @@ public record TableSegment(
     return count;
   }
 
-  /** Returns what the deltas from {@code firstDelta} on add to the sum of the column's hashes. */
-  private long computeHashChange(int firstDelta, int column, CellHasher hasher) {
-    ColumnVector vector = base.getCopiedColumn(column);
-    long change = 0;
-    for (int i = 0; i < deltas.size(); i++) {
-      ChangedCells cells = deltas.get(i).findCells(column);
-      if (cells != null) {
-        change += i < firstDelta ? 0 : cells.computeHashChange(vector, hasher);
-        vector = cells.applyTo(vector);
-      }
-    }
-    return change;
+  private List<ChangedCells> listChangedCells(int column) {
+    return listChangedCells(0, column);
   }
 
-  private List<ChangedCells> listChangedCells(int column) {
-    return deltas.stream().flatMap(delta -> Stream.ofNullable(delta.findCells(column))).toList();
+  private List<ChangedCells> listChangedCells(int firstDelta, int column) {
+    List<ChangedCells> cellLists = new ArrayList<>();
+    for (int i = firstDelta; i < deltas.size(); i++) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      if (cells != null) {
+        cellLists.add(cells);
+      }
+    }
+    return cellLists;
   }
 }

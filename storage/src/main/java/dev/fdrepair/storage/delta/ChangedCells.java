@@ -1,7 +1,6 @@
 package dev.fdrepair.storage.delta;
 
 import com.google.common.base.Suppliers;
-import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.EncodedColumn;
@@ -12,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** The cells of one column in one delta, indexed in ascending order of their rows. Immutable. */
 public final class ChangedCells {
@@ -21,6 +19,9 @@ public final class ChangedCells {
 
   /** Searching one row takes about as long as visiting this many cells. */
   private static final int CELLS_PER_SEARCH = 8;
+
+  /** Searching one row takes about as long as decoding and merging the rows of this many cells. */
+  private static final int CELLS_DECODED_PER_SEARCH = 16;
 
   /** The objects other than {@link #values}. */
   private static final int FIXED_HEAP_BYTES = 200;
@@ -86,16 +87,38 @@ public final class ChangedCells {
     setCells.stream().forEach(cell -> segmentRows.set(getRow(cell)));
   }
 
+  /** Returns the ascending rows of all cells. */
+  public int[] listRows() {
+    return rows.readRows(0, count);
+  }
+
   /**
-   * Returns what these cells add to the sum of the hashes of {@code column} when they replace its
-   * own.
+   * Returns {@link #findCell} of each of the first {@code rowCount} of the ascending {@code
+   * segmentRows}.
    */
-  public long computeHashChange(ColumnVector column, CellHasher hasher) {
-    ReadBlocks reads = rows.getReads();
-    int[] cellRows = new int[count];
-    Arrays.setAll(cellRows, cell -> getRow(cell, reads));
-    return hasher.sumHashes(values, IntStream.range(0, count).toArray())
-        - hasher.sumHashes(column, cellRows);
+  int[] findCells(int[] segmentRows, int rowCount) {
+    int[] cells = new int[rowCount];
+    if (rowCount == 0) {
+      return cells;
+    }
+    int start = findCeiling(segmentRows[0], 0);
+    int end = findCeiling(segmentRows[rowCount - 1] + 1, start);
+    if (end - start > CELLS_DECODED_PER_SEARCH * rowCount) {
+      Arrays.setAll(cells, i -> findCell(segmentRows[i]));
+      return cells;
+    }
+    int[] cellRows = rows.readRows(start, end);
+    int index = 0;
+    // The processor could not predict a branch on the order of two rows.
+    for (int cell = 0; cell < cellRows.length && index < rowCount; ) {
+      int difference = segmentRows[index] - cellRows[cell];
+      int isAfter = -difference >>> (Integer.SIZE - 1);
+      cells[index] = (start + cell) | (difference >> (Integer.SIZE - 1));
+      cell += isAfter;
+      index += 1 - isAfter;
+    }
+    Arrays.fill(cells, index, rowCount, -1);
+    return cells;
   }
 
   int estimateHeapBytes() {

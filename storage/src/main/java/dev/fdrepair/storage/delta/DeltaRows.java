@@ -80,9 +80,27 @@ public final class DeltaRows {
   int getUnrecordedRow(int cell) {
     int row =
         distances != null
-            ? intercept + predictOffset(cell, slope) + distances.getUnrecorded(cell)
+            ? addDistance(cell, distances.getUnrecorded(cell))
             : requireNonNull(integers).readUnrecordedInt((long) cell * Integer.BYTES);
     return row & Segment.MAX_ROW_COUNT;
+  }
+
+  /** Returns the rows of the cells from {@code start} to {@code end}, exclusive. */
+  int[] readRows(int start, int end) {
+    int[] rows = new int[end - start];
+    if (distances == null) {
+      ReadBlocks reads = getReads();
+      for (int cell = start; cell < end; cell++) {
+        rows[cell - start] = getUnrecordedRow(cell);
+        recordRead(cell, reads);
+      }
+    } else {
+      distances.readRange(start, rows.length, rows);
+      for (int i = 0; i < rows.length; i++) {
+        rows[i] = addDistance(start + i, rows[i]) & Segment.MAX_ROW_COUNT;
+      }
+    }
+    return rows;
   }
 
   void recordRead(int cell, ReadBlocks reads) {
@@ -91,6 +109,10 @@ public final class DeltaRows {
     } else {
       requireNonNull(integers).recordWord((long) cell * Integer.BYTES, reads);
     }
+  }
+
+  private int addDistance(int cell, int distance) {
+    return intercept + predictOffset(cell, slope) + distance;
   }
 
   private static long computeSlope(int rowSpan, int count) {

@@ -3,7 +3,6 @@ package dev.fdrepair.storage.delta;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,28 +72,18 @@ final class OverlaidColumn implements ColumnVector {
   /** Divides the rows between the two columns, so that each decodes long runs of its own. */
   @Override
   public boolean visitCells(int[] rows, int[] indexes, int rowCount, CellVisitor visitor) {
-    int[] replacedCells = IntArrays.EMPTY_ARRAY;
-    int[] replacedIndexes = IntArrays.EMPTY_ARRAY;
+    int[] replacedCells = cells.findCells(rows, rowCount);
+    int[] replacedIndexes = new int[rowCount];
     int replacedCount = 0;
-    int cell = 0;
-    int cellRow = cells.getRow(cell);
     for (int i = 0; i < rowCount; i++) {
-      int row = rows[i];
-      if (row > cellRow) {
-        cell = cells.findCeiling(row, cell);
-        cellRow = cells.getRow(cell);
-      }
-      if (row != cellRow) {
-        rows[i - replacedCount] = row;
-        indexes[i - replacedCount] = indexes[i];
-        continue;
-      }
-      if (replacedCount == 0) {
-        replacedCells = new int[rowCount - i];
-        replacedIndexes = new int[rowCount - i];
-      }
+      int cell = replacedCells[i];
+      int index = indexes[i];
+      // Both lists get the row, and only one of them grows, so that the loop has no branch.
+      rows[i - replacedCount] = rows[i];
+      indexes[i - replacedCount] = index;
       replacedCells[replacedCount] = cell;
-      replacedIndexes[replacedCount++] = indexes[i];
+      replacedIndexes[replacedCount] = index;
+      replacedCount += ~cell >>> (Integer.SIZE - 1);
     }
     return (replacedCount == rowCount
             || original.visitCells(rows, indexes, rowCount - replacedCount, visitor))

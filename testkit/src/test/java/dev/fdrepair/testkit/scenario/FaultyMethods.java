@@ -22,7 +22,6 @@ import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -69,8 +68,8 @@ public final class FaultyMethods {
   public static void visitChange(
       Object visitor, ByteSlice key, ByteSlice values, long[] counts, int row) {}
 
-  public static BitSet findDifferingRows(Object batch, RowBatch other, int column) {
-    return new BitSet();
+  public static int[] findDifferingRows(Object batch, RowBatch other, int column) {
+    return new int[0];
   }
 
   public static int[] listInsertedRows(Object mapping) {

@@ -113,10 +113,10 @@ final class Recheck {
     TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
-        addTuple(cursor.getKey(), cursor.getValues(), -1);
+        addTuple(cursor, -1);
       }
       if (cursor.encodeTuple(cursor.findLatestChange())) {
-        addTuple(cursor.getKey(), cursor.getValues(), 1);
+        addTuple(cursor, 1);
       }
     }
   }
@@ -177,6 +177,13 @@ final class Recheck {
         }
       }
     }
+  }
+
+  private void addTuple(TupleCursor cursor, long rowCount) {
+    checksum +=
+        TupleHasher.computeChecksum(
+            channel.getContext().hasher().computeFingerprint(channel.getGrouping(), cursor),
+            rowCount);
   }
 
   private void addTuple(ByteSlice key, ByteSlice values, long rowCount) {

@@ -1,21 +1,18 @@
 package dev.fdrepair.repair.count.codec;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.ChangeLog;
-import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.RowMapping;
-import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,32 +22,36 @@ import org.jspecify.annotations.Nullable;
  * change, and again in the recheck. A cache that outgrows its memory releases it, and later cursors
  * read from storage. Thread-safe.
  *
- * <p>Rows get <em>slots</em> in mostly ascending order, so a cursor reads each column's arrays
- * sequentially. A slot has two <em>entries</em> per column: one for the cell in the pass's
- * snapshot, and one for the cell in the indexed snapshot if that differs.
+ * <p>Rows get <em>slots</em> in mostly ascending order, so a cursor reads each column's locations
+ * sequentially.
  */
 public final class CellCache {
   /** A row's entry in a hash map that has just grown. */
   private static final int BYTES_PER_SLOT = 24;
 
-  private static final int MAX_SCANNED_ROW_COUNT = 64;
-  private static final int ENTRIES_PER_SLOT = 2;
-  private static final int NEW_ENTRY = 0;
-  private static final int OLD_ENTRY = 1;
+  private static final int WORD_SHIFT = 6;
+
+  /** Fewer rows than one in this many are not worth a bitmap. */
+  private static final int MAX_ROWS_PER_FIRST_ROW = 1024;
 
   private final WorkingTable table;
   private final SlabPool pool;
   private final long maxBytes;
+  private final IntFunction<CellHasher> hashers;
 
   /** Null once the cache has outgrown its memory. */
-  private volatile Column @Nullable [] columns;
+  private volatile CachedColumn @Nullable [] columns;
 
   @GuardedBy("this")
   private long reservedBytes;
 
-  /** The first rows that were added, ascending. Each has its index as its slot. */
+  /** A bitmap of the first rows that were added. Each has its rank as its slot. */
   @GuardedBy("this")
-  private int[] firstRows = IntArrays.EMPTY_ARRAY;
+  private long[] firstRows = LongArrays.EMPTY_ARRAY;
+
+  /** For each word of {@link #firstRows} and for its end, the number of earlier rows. */
+  @GuardedBy("this")
+  private int[] ranks = {0};
 
   /** The other slots, by row or by the complement of an indexed row that has been deleted. */
   @GuardedBy("this")
@@ -60,92 +61,106 @@ public final class CellCache {
   @GuardedBy("this")
   private int logVersion = ChangeLog.SNAPSHOT_VERSION;
 
-  public CellCache(WorkingTable table, SlabPool pool, long maxBytes) {
+  /** {@code hashers} returns the hasher of each column. */
+  public CellCache(
+      WorkingTable table, SlabPool pool, long maxBytes, IntFunction<CellHasher> hashers) {
     this.table = table;
     this.pool = pool;
-    this.maxBytes = Math.min(maxBytes, Integer.MAX_VALUE / 2);
-    columns =
-        IntStream.range(0, table.getSchema().getColumnCount())
-            .mapToObj(Column::new)
-            .toArray(Column[]::new);
+    this.maxBytes = Math.min(maxBytes, Integer.MAX_VALUE / 4);
+    this.hashers = hashers;
+    columns = createColumns();
+  }
+
+  /**
+   * Stores both cells of a {@code row} of the pass's snapshot that has changed in {@code column}
+   * since the indexed snapshot. All changes must precede the first cursor.
+   */
+  public void addChange(int column, int row, ByteSlice oldCell, ByteSlice newCell) {
+    CachedColumn[] cachedColumns = columns;
+    if (cachedColumns != null) {
+      cachedColumns[column].addChange(row, oldCell, newCell);
+    }
   }
 
   /** Announces distinct, ascending rows that cursors will read. */
   public synchronized void addRows(int[] rows) {
-    if (getEntryCount() > 0) {
-      var _ = tryFindEntries(rows);
-    } else if (tryReserveBytes((long) Integer.BYTES * rows.length)) {
-      firstRows = rows;
+    int wordCount = Math.ceilDiv(getSnapshot().getRowLimit(), Long.SIZE);
+    if (getSlotCount() > 0 || rows.length < getSnapshot().getRowLimit() / MAX_ROWS_PER_FIRST_ROW) {
+      var _ = tryFindSlots(rows);
+    } else if (tryReserveBytes((long) (Long.BYTES + Integer.BYTES) * wordCount)) {
+      firstRows = new long[wordCount];
+      for (int row : rows) {
+        firstRows[row >>> WORD_SHIFT] |= 1L << row;
+      }
+      ranks = new int[wordCount + 1];
+      for (int word = 0; word < wordCount; word++) {
+        ranks[word + 1] = ranks[word] + Long.bitCount(firstRows[word]);
+      }
     }
+  }
+
+  /** Empties the cache, for a pass that will open no cursor over the indexed snapshot. */
+  public synchronized void discardChanges() {
+    releaseMemory();
+    columns = createColumns();
   }
 
   /** Returns a cursor over the ascending {@code rows} of the pass's snapshot. */
   public CellCursor openCursor(BitSet columnSet, int[] rows) {
-    int[] entries = tryFindEntries(rows);
-    var cursor = new Cursor(columnSet, rows.length);
-    return entries != null
-            && tryLoadColumns(
-                columnSet,
-                column ->
-                    column.tryLoadCells(entries, NEW_ENTRY, table.getSnapshot(), rows, cursor))
-        ? cursor
-        : CellCursor.openUncached(table.getSnapshot(), columnSet, rows);
+    CellCursor cursor = tryOpenCursor(columnSet, rows, null);
+    return cursor != null ? cursor : CellCursor.openUncached(getSnapshot(), columnSet, rows);
   }
 
   /**
-   * Returns a cursor over the ascending {@code oldRows} of the indexed snapshot.
+   * Returns a cursor over the ascending {@code oldRows} of the indexed snapshot. The cache must
+   * have got {@linkplain #addChange all changes} in {@code columnSet}.
    *
    * @param newRows the row of each in the pass's snapshot, or {@link RowMapping#NO_ROW}
-   * @param changedRowsByColumn the ascending old rows whose new row has another cell
    */
   public CellCursor openOldCursor(
-      BitSet columnSet,
-      Snapshot oldSnapshot,
-      int[] oldRows,
-      int[] newRows,
-      List<int[]> changedRowsByColumn) {
+      BitSet columnSet, Snapshot oldSnapshot, int[] oldRows, int[] newRows) {
     int[] slotRows = new int[oldRows.length];
-    Arrays.setAll(slotRows, i -> newRows[i] == RowMapping.NO_ROW ? ~oldRows[i] : newRows[i]);
-    int[] newEntries = tryFindEntries(slotRows);
-    var cursor = new Cursor(columnSet, oldRows.length);
-    return newEntries != null
-            && tryLoadColumns(
-                columnSet,
-                column -> {
-                  int[] entries =
-                      selectOldEntries(
-                          newEntries, oldRows, newRows, changedRowsByColumn.get(column.column));
-                  return column.tryLoadCells(
-                          entries, NEW_ENTRY, table.getSnapshot(), newRows, cursor)
-                      && column.tryLoadCells(entries, OLD_ENTRY, oldSnapshot, oldRows, cursor);
-                })
-        ? cursor
-        : CellCursor.openUncached(oldSnapshot, columnSet, oldRows);
-  }
-
-  private boolean tryLoadColumns(BitSet columnSet, Predicate<Column> loader) {
-    Column[] cachedColumns = columns;
-    return cachedColumns != null
-        && columnSet.stream().allMatch(column -> loader.test(cachedColumns[column]));
-  }
-
-  private static int[] selectOldEntries(
-      int[] newEntries, int[] oldRows, int[] newRows, int[] changedRows) {
-    int[] entries = new int[oldRows.length];
-    int nextChange = 0;
-    for (int i = 0; i < entries.length; i++) {
-      while (nextChange < changedRows.length && changedRows[nextChange] < oldRows[i]) {
-        nextChange++;
-      }
-      boolean isChanged = nextChange < changedRows.length && changedRows[nextChange] == oldRows[i];
-      entries[i] =
-          newEntries[i] + (isChanged || newRows[i] == RowMapping.NO_ROW ? OLD_ENTRY : NEW_ENTRY);
+    for (int i = 0; i < slotRows.length; i++) {
+      slotRows[i] = newRows[i] == RowMapping.NO_ROW ? ~oldRows[i] : newRows[i];
     }
-    return entries;
+    CellCursor cursor = tryOpenCursor(columnSet, slotRows, oldSnapshot);
+    return cursor != null ? cursor : CellCursor.openUncached(oldSnapshot, columnSet, oldRows);
   }
 
-  /** Returns the first entry of each row's slot, or null if the cache is full. */
-  private synchronized int @Nullable [] tryFindEntries(int[] rows) {
+  Snapshot getSnapshot() {
+    return table.getSnapshot();
+  }
+
+  private CachedColumn[] createColumns() {
+    return IntStream.range(0, table.getSchema().getColumnCount())
+        .mapToObj(column -> new CachedColumn(this, column, hashers.apply(column)))
+        .toArray(CachedColumn[]::new);
+  }
+
+  /** See {@link CachedColumn#findCells}. */
+  private @Nullable CellCursor tryOpenCursor(
+      BitSet columnSet, int[] rows, @Nullable Snapshot oldSnapshot) {
+    CachedColumn[] cachedColumns = columns;
+    int[] slots = tryFindSlots(rows);
+    if (cachedColumns == null || slots == null) {
+      return null;
+    }
+    var cursor = new Cursor(columnSet, rows.length);
+    for (int column = columnSet.nextSetBit(0);
+        column >= 0;
+        column = columnSet.nextSetBit(column + 1)) {
+      CachedColumn.Cells cells = cachedColumns[column].findCells(slots, rows, oldSnapshot);
+      if (cells == null) {
+        return null;
+      }
+      cursor.bytes[column] = cells.bytes();
+      cursor.offsets[column] = cells.offsets();
+    }
+    return cursor;
+  }
+
+  /** Returns the slot of each row, or null if the cache is full. */
+  synchronized int @Nullable [] tryFindSlots(int[] rows) {
     ChangeLog log = table.getChangeLog();
     if (logVersion < log.getVersion() && columns != null) {
       var allColumns = new BitSet();
@@ -158,49 +173,43 @@ public final class CellCache {
       return null;
     }
     int oldSlotCount = slotsByRow.size();
-    int[] entries = new int[rows.length];
-    int index = 0;
+    int[] slots = new int[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      index = findCeiling(firstRows, i > 0 && rows[i] < rows[i - 1] ? 0 : index, rows[i]);
-      int slot =
-          index < firstRows.length && firstRows[index] == rows[i]
-              ? index
-              : slotsByRow.computeIfAbsent(rows[i], _ -> firstRows.length + slotsByRow.size());
-      entries[i] = ENTRIES_PER_SLOT * slot;
+      int word = rows[i] >>> WORD_SHIFT;
+      long bits = word < firstRows.length ? firstRows[word] : 0;
+      slots[i] =
+          (bits & (1L << rows[i])) != 0
+              ? ranks[word] + Long.bitCount(bits & ((1L << rows[i]) - 1))
+              : slotsByRow.computeIfAbsent(rows[i], _ -> getSlotCount());
     }
     releaseBytes((long) BYTES_PER_SLOT * (rows.length - (slotsByRow.size() - oldSlotCount)));
-    return entries;
+    return slots;
   }
 
-  /** Returns the first index from {@code start} on whose row is at least {@code row}. */
-  private static int findCeiling(int[] rows, int start, int row) {
-    int end = Math.min(rows.length, start + MAX_SCANNED_ROW_COUNT);
-    for (int index = start; index < end; index++) {
-      if (rows[index] >= row) {
-        return index;
-      }
-    }
-    int index = Arrays.binarySearch(rows, end, rows.length, row);
-    return index < 0 ? ~index : index;
+  synchronized int getSlotCount() {
+    return ranks[firstRows.length] + slotsByRow.size();
   }
 
-  private synchronized int getEntryCount() {
-    return ENTRIES_PER_SLOT * (firstRows.length + slotsByRow.size());
-  }
-
-  private synchronized boolean tryReserveBytes(long byteCount) {
+  /** If it fails, the cache releases all its memory. */
+  synchronized boolean tryReserveBytes(long byteCount) {
     if (columns != null
         && reservedBytes + byteCount <= maxBytes
         && pool.tryReserveBytes(byteCount)) {
       reservedBytes += byteCount;
       return true;
     }
+    releaseMemory();
+    return false;
+  }
+
+  @GuardedBy("this")
+  private void releaseMemory() {
     columns = null;
-    firstRows = IntArrays.EMPTY_ARRAY;
+    firstRows = LongArrays.EMPTY_ARRAY;
+    ranks = new int[1];
     slotsByRow.clear();
     slotsByRow.trim();
     releaseBytes(reservedBytes);
-    return false;
   }
 
   @GuardedBy("this")
@@ -209,138 +218,33 @@ public final class CellCache {
     pool.releaseBytes(byteCount);
   }
 
-  /** A loaded entry and its bytes never change, so cursors read them without the lock. */
-  private final class Column {
-    private static final int NOT_LOADED = 0;
-
-    private final int column;
-
-    /** Wire values, which start after the offset {@link #NOT_LOADED}. */
-    @GuardedBy("this")
-    private byte[] bytes = new byte[NOT_LOADED + 1];
-
-    @GuardedBy("this")
-    private int byteCount = NOT_LOADED + 1;
-
-    @GuardedBy("this")
-    private int[] offsetsByEntry = IntArrays.EMPTY_ARRAY;
-
-    Column(int column) {
-      this.column = column;
-    }
-
-    /**
-     * Loads those of {@code entries} that are of {@code entryKind} from their {@code rows} in
-     * {@code snapshot}, and passes the column to {@code cursor}. Returns false if the cache is
-     * full.
-     */
-    synchronized boolean tryLoadCells(
-        int[] entries, int entryKind, Snapshot snapshot, int[] rows, Cursor cursor) {
-      int entryCount = getEntryCount();
-      if (columns == null) {
-        return false;
-      }
-      if (entryCount > offsetsByEntry.length) {
-        int capacity = entryCount + entryCount / 4;
-        if (!tryReserveBytes((long) Integer.BYTES * (capacity - offsetsByEntry.length))) {
-          return false;
-        }
-        offsetsByEntry = Arrays.copyOf(offsetsByEntry, capacity);
-      }
-      int missingCount = 0;
-      for (int entry : entries) {
-        missingCount += isMissing(entry, entryKind) ? 1 : 0;
-      }
-      if (missingCount > 0) {
-        int[] missingRows = new int[missingCount];
-        int[] missingEntries = new int[missingCount];
-        for (int i = 0, next = 0; next < missingCount; i++) {
-          missingRows[next] = rows[i];
-          missingEntries[next] = entries[i];
-          next += isMissing(entries[i], entryKind) ? 1 : 0;
-        }
-        if (!tryReadCells(snapshot, RowOrder.sortRows(missingRows), missingEntries)) {
-          return false;
-        }
-      }
-      cursor.entries[column] = entries;
-      cursor.offsetsByEntry[column] = offsetsByEntry;
-      cursor.bytes[column] = bytes;
-      return true;
-    }
-
-    @GuardedBy("this")
-    private boolean isMissing(int entry, int entryKind) {
-      return (offsetsByEntry[entry] | (entry % ENTRIES_PER_SLOT ^ entryKind)) == NOT_LOADED;
-    }
-
-    @GuardedBy("this")
-    private boolean tryReadCells(Snapshot snapshot, RowOrder order, int[] entries) {
-      var columnSet = new BitSet();
-      columnSet.set(column);
-      for (var cursor = new RowCursor(snapshot, columnSet, order.rows()); cursor.advanceRow(); ) {
-        ByteSlice cell = cursor.getEncodedValue(column);
-        if (cell.getLength() > bytes.length - byteCount) {
-          long capacity = 2L * byteCount + cell.getLength();
-          if (!tryReserveBytes(capacity - bytes.length)) {
-            return false;
-          }
-          bytes = Arrays.copyOf(bytes, Math.toIntExact(capacity));
-        }
-        System.arraycopy(cell.array(), cell.start(), bytes, byteCount, cell.getLength());
-        offsetsByEntry[entries[order.originalIndexes()[cursor.getIndex()]]] = byteCount;
-        byteCount += cell.getLength();
-      }
-      return true;
-    }
-  }
-
   private static final class Cursor implements CellCursor {
-    private static final int PREFETCHED_ROW_COUNT = 128;
-
-    /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedSum;
-
     private final int rowCount;
     private int index = -1;
 
     // By column.
-    private final int[][] entries;
-    private final int[][] offsetsByEntry;
+    private final int[][] offsets;
     private final byte[][] bytes;
 
     Cursor(BitSet columnSet, int rowCount) {
       this.rowCount = rowCount;
-      entries = new int[columnSet.length()][];
-      offsetsByEntry = new int[columnSet.length()][];
+      offsets = new int[columnSet.length()][];
       bytes = new byte[columnSet.length()][];
     }
 
     @Override
     public boolean advanceRow() {
-      if (++index % PREFETCHED_ROW_COUNT == 0) {
-        for (int column = 0; column < bytes.length; column++) {
-          if (bytes[column] != null) {
-            prefetchCells(entries[column], offsetsByEntry[column], bytes[column]);
-          }
-        }
-      }
-      return index < rowCount;
-    }
-
-    /** In this short loop, the cache misses of many cells overlap. */
-    private void prefetchCells(int[] columnEntries, int[] offsets, byte[] cells) {
-      int sum = 0;
-      for (int i = index; i < Math.min(rowCount, index + PREFETCHED_ROW_COUNT); i++) {
-        sum += cells[offsets[columnEntries[i]]];
-      }
-      prefetchedSum += sum;
+      return ++index < rowCount;
     }
 
     @Override
     public void writeValue(int column, MessageWriter writer) {
-      writer.copyValue(bytes[column], offsetsByEntry[column][entries[column][index]]);
+      writer.copyValue(bytes[column], offsets[column][index]);
+    }
+
+    @Override
+    public long hashValue(int column, CellHasher hasher) {
+      return CachedColumn.readHash(bytes[column], offsets[column][index]);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.codec;
 
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.ExceptedCells;
@@ -35,6 +36,7 @@ public final class TupleCursor {
   private final CellCursor cursor;
   private final MessageWriter cells = new MessageWriter();
   private int keyLength;
+  private int encodedChange = ChangeLog.NO_CHANGE;
   private int index = -1;
 
   /** The latest changes of the rows from the index {@link #firstChangeIndex} on. */
@@ -120,6 +122,7 @@ public final class TupleCursor {
    * group. {@link ChangeLog#NO_CHANGE} selects the snapshot.
    */
   public boolean encodeTuple(int rowChange) {
+    encodedChange = rowChange;
     for (int i = 0; i < conditions.size(); i++) {
       ColumnPredicate condition = conditions.get(i);
       cells.clear();
@@ -144,6 +147,26 @@ public final class TupleCursor {
       }
     }
     return true;
+  }
+
+  /** Whether the encoded tuple consists of the snapshot's cells, without an exception. */
+  public boolean isSnapshotTuple() {
+    return encodedChange == ChangeLog.NO_CHANGE && !exceptions.hasExceptedCell(rows[index]);
+  }
+
+  /**
+   * Adds up {@link CellCursor#hashValue} of the current row's key and value columns, with the
+   * {@code hashers} of all columns.
+   */
+  public long sumSnapshotHashes(CellHasher[] hashers) {
+    long sum = 0;
+    for (int column : keyColumns) {
+      sum += cursor.hashValue(column, hashers[column]);
+    }
+    for (int column : valueColumns) {
+      sum += cursor.hashValue(column, hashers[column]);
+    }
+    return sum;
   }
 
   /** Returns the key cells, which are valid until the next tuple is encoded. */

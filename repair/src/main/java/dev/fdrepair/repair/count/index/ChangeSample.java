@@ -98,8 +98,7 @@ final class ChangeSample {
     var counts = new Long2LongOpenHashMap();
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)
-          && fingerprints.add(
-              context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()))) {
+          && fingerprints.add(context.hasher().computeFingerprint(grouping, cursor))) {
         counts.addTo(context.hasher().hashKey(grouping, cursor.getKey()), stride);
       }
     }

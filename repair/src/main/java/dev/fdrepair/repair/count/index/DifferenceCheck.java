@@ -2,9 +2,9 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.codec.CellCursor;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -66,34 +66,48 @@ final class DifferenceCheck {
   }
 
   /**
-   * Returns 0 if the reported rows, which ascend, are all whose cell in {@code column} has another
-   * value or exception mark.
+   * Returns what the cells of {@code column} with another value or exception mark must add to the
+   * {@linkplain #sumHashes sum of its hashes}.
    */
-  long computeResidual(int column, int[] changedOldRows, int[] changedNewRows) {
+  long computeHashDifference(int column) {
     CellHasher hasher = newContext.hasher().getValueHasher(column);
-    long residual = 0;
+    long difference = 0;
     for (SharedBatch batch : sharedBatches) {
       RowBatch oldBatch = oldContext.getSnapshot().getBatch(batch.oldIndex);
       RowBatch newBatch = newContext.getSnapshot().getBatch(batch.newIndex);
-      residual += newBatch.computeHashDifference(oldBatch, column, hasher);
-      residual +=
+      difference += newBatch.computeHashDifference(oldBatch, column, hasher);
+      difference +=
           (batch.countExceptions(newContext, batch.newIndex, column)
                   - batch.countExceptions(oldContext, batch.oldIndex, column))
               * newContext.hasher().hashExceptedCell(column);
       if (!batch.deletedRows.isEmpty()) {
-        BitSet differingRows = newBatch.findDifferingRows(oldBatch, column);
-        differingRows.and(batch.deletedRows);
-        int[] rows = differingRows.stream().toArray();
-        residual -=
+        BitSet overlaidRows = newBatch.getOverlaidRows(column);
+        overlaidRows.or(oldBatch.getOverlaidRows(column));
+        overlaidRows.and(batch.deletedRows);
+        int[] rows = overlaidRows.stream().toArray();
+        difference -=
             hasher.sumHashes(newBatch.getColumn(column), rows)
                 - hasher.sumHashes(oldBatch.getColumn(column), rows);
       }
     }
-    return residual
-        + sumHashes(newContext, column, movedNewRows)
-        - sumHashes(oldContext, column, movedOldRows)
-        - sumHashes(newContext, column, changedNewRows)
-        + sumHashes(oldContext, column, changedOldRows);
+    return difference
+        + sumStoredHashes(newContext, column, movedNewRows)
+        - sumStoredHashes(oldContext, column, movedOldRows);
+  }
+
+  /**
+   * Adds up the hashes of {@code column} in the ascending {@code rows}, which {@code cells} reads.
+   * An exception mark counts as a hash of its own.
+   */
+  static long sumHashes(CountContext context, int column, int[] rows, CellCursor cells) {
+    CellHasher hasher = context.hasher().getValueHasher(column);
+    BitSet exceptedRows = context.exceptions().getRows(column);
+    long markHash = context.hasher().hashExceptedCell(column);
+    long sum = 0;
+    for (int i = 0; cells.advanceRow(); i++) {
+      sum += cells.hashValue(column, hasher) + (exceptedRows.get(rows[i]) ? markHash : 0);
+    }
+    return sum;
   }
 
   private static BitSet findLiveRows(Snapshot snapshot) {
@@ -121,24 +135,10 @@ final class DifferenceCheck {
     }
   }
 
-  /** An exception mark counts as a hash of its own. */
-  private static long sumHashes(CountContext context, int column, int[] rows) {
-    Snapshot snapshot = context.getSnapshot();
-    CellHasher hasher = context.hasher().getValueHasher(column);
-    BitSet exceptedRows = context.exceptions().getRows(column);
-    long sum =
-        Arrays.stream(rows).filter(exceptedRows::get).count()
-            * context.hasher().hashExceptedCell(column);
-    for (int start = 0; start < rows.length; ) {
-      int batchIndex = snapshot.findBatchIndex(rows[start]);
-      int firstRow = snapshot.getFirstRow(batchIndex);
-      var batchRows = new IntArrayList();
-      for (; start < rows.length && rows[start] < snapshot.getFirstRow(batchIndex + 1); start++) {
-        batchRows.add(rows[start] - firstRow);
-      }
-      sum +=
-          hasher.sumHashes(snapshot.getBatch(batchIndex).getColumn(column), batchRows.toIntArray());
-    }
-    return sum;
+  private static long sumStoredHashes(CountContext context, int column, int[] rows) {
+    var columns = new BitSet();
+    columns.set(column);
+    return sumHashes(
+        context, column, rows, CellCursor.openUncached(context.getSnapshot(), columns, rows));
   }
 }

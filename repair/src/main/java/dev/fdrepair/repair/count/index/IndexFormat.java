@@ -97,6 +97,8 @@ public final class IndexFormat {
     }
     var options =
         new CountOptions(reader.readNumber(), reader.readNumber() != 0, reader.readNumber());
+    var hasher =
+        new TupleHasher(table.getSchema().getColumnCount(), options.seed(), reader.readNumber());
     var context =
         new CountContext(
             table,
@@ -106,10 +108,9 @@ public final class IndexFormat {
             scheduler,
             slabs,
             tupleCache,
-            new CellCache(table, slabs, 0),
+            new CellCache(table, slabs, 0, hasher::getValueHasher),
             options,
-            new TupleHasher(
-                table.getSchema().getColumnCount(), options.seed(), reader.readNumber()),
+            hasher,
             reader.readNumber(),
             reader.readNumber());
     List<Representatives> closures = new ArrayList<>();

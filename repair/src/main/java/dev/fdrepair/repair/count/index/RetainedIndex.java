@@ -92,7 +92,6 @@ public final class RetainedIndex {
             Math.max(ALWAYS_JOINED_ROW_COUNT, snapshot.getLiveRowCount() / MIN_ROWS_PER_JOINED_ROW))
         .map(mapping ->
             new Update(
-                passContext,
                 new SnapshotDifference(
                     shareMappings(passContext, mapping), passContext, mapping, indexes.keySet())));
   }
@@ -141,11 +140,9 @@ public final class RetainedIndex {
 
   /** The index together with the changes that lead to one pass's snapshot. */
   public final class Update {
-    private final CountContext passContext;
     private final SnapshotDifference difference;
 
-    private Update(CountContext passContext, SnapshotDifference difference) {
-      this.passContext = passContext;
+    private Update(SnapshotDifference difference) {
       this.difference = difference;
     }
 
@@ -160,7 +157,6 @@ public final class RetainedIndex {
     }
 
     private List<KeyIndex> createIndexes() {
-      passContext.cellCache().addRows(difference.listChangedRows());
       return context
           .scheduler()
           .mapInParallel(listIndexes(), index -> new KeyIndex(index, difference));

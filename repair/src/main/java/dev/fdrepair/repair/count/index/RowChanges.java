@@ -79,8 +79,7 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
       return grouping.getValueColumns().isEmpty()
           ? 0
           : TupleHasher.computeChecksum(
-              context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()),
-              sign);
+              context.hasher().computeFingerprint(grouping, cursor), sign);
     }
   }
 }

@@ -1,7 +1,11 @@
 package dev.fdrepair.repair.count.index;
 
+import static dev.fdrepair.core.table.RowSets.mergeRows;
+import static dev.fdrepair.core.table.RowSets.subtractRows;
+
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.CellCursor;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.RowMapping;
@@ -30,10 +34,13 @@ final class SnapshotDifference {
   /** For each column, the old rows whose new row has another cell, ascending. */
   private final List<int[]> changedRowsByColumn;
 
-  /** For each column, the result of {@link DifferenceCheck#computeResidual}. */
+  /** For each column, the {@link DifferenceCheck#computeHashDifference} that no change explains. */
   private final long[] residuals;
 
-  /** Compares the columns on which the counts of {@code groupings} depend. */
+  /**
+   * Compares the columns on which the counts of {@code groupings} depend, and puts the changed
+   * cells into the cell cache of {@code newContext}.
+   */
   SnapshotDifference(
       CountContext oldContext,
       CountContext newContext,
@@ -59,9 +66,13 @@ final class SnapshotDifference {
                   }
                   int[] rows = compareColumn(column, movedRows);
                   // The compared cells are still in the CPU cache.
-                  residuals[column] = check.computeResidual(column, rows, listNewRows(rows));
+                  residuals[column] = check.computeHashDifference(column);
                   return rows;
                 });
+    newContext.cellCache().addRows(listChangedRows());
+    newContext
+        .scheduler()
+        .runInParallel(residuals.length, column -> residuals[column] -= hashChanges(column));
   }
 
   /** Whether the changes explain the {@linkplain DifferenceCheck checksum} of every column. */
@@ -105,19 +116,7 @@ final class SnapshotDifference {
    * excludedColumns}.
    */
   int[] listChangedOldRows(BitSet columns, BitSet excludedColumns) {
-    int[] rows = listChangedOldRows(columns);
-    int[] excludedRows = listChangedOldRows(excludedColumns);
-    var remainingRows = new IntArrayList(rows.length);
-    int next = 0;
-    for (int row : rows) {
-      while (next < excludedRows.length && excludedRows[next] < row) {
-        next++;
-      }
-      if (next == excludedRows.length || excludedRows[next] != row) {
-        remainingRows.add(row);
-      }
-    }
-    return remainingRows.toIntArray();
+    return subtractRows(listChangedOldRows(columns), listChangedOldRows(excludedColumns));
   }
 
   CountContext getOldContext() {
@@ -134,7 +133,7 @@ final class SnapshotDifference {
   }
 
   /** Returns the new rows that are inserted or differ in a compared column, ascending. */
-  int[] listChangedRows() {
+  private int[] listChangedRows() {
     var oldRows = new BitSet(oldContext.getSnapshot().getRowLimit());
     changedRowsByColumn.forEach(rows -> Arrays.stream(rows).forEach(oldRows::set));
     return listAddedRows(oldRows.stream().toArray());
@@ -147,14 +146,24 @@ final class SnapshotDifference {
         oldContext.exceptions(),
         grouping,
         oldRows,
-        newContext
-            .cellCache()
-            .openOldCursor(
-                grouping.listColumns(),
-                oldContext.getSnapshot(),
-                oldRows,
-                findNewRows(oldRows),
-                changedRowsByColumn));
+        openOldCells(grouping.listColumns(), oldRows));
+  }
+
+  private CellCursor openOldCells(BitSet columns, int[] oldRows) {
+    return newContext
+        .cellCache()
+        .openOldCursor(columns, oldContext.getSnapshot(), oldRows, mapping.findNewRows(oldRows));
+  }
+
+  /** Returns what the reported changes add to the sum of the hashes of {@code column}. */
+  private long hashChanges(int column) {
+    int[] oldRows = changedRowsByColumn.get(column);
+    int[] newRows = listNewRows(oldRows);
+    var columns = new BitSet();
+    columns.set(column);
+    return DifferenceCheck.sumHashes(
+            newContext, column, newRows, newContext.cellCache().openCursor(columns, newRows))
+        - DifferenceCheck.sumHashes(oldContext, column, oldRows, openOldCells(columns, oldRows));
   }
 
   private int[] listAddedRows(int[] changedOldRows) {
@@ -163,33 +172,9 @@ final class SnapshotDifference {
 
   /** Returns the new rows of {@code oldRows}, ascending. */
   private int[] listNewRows(int[] oldRows) {
-    int[] newRows = findNewRows(oldRows);
+    int[] newRows = mapping.findNewRows(oldRows);
     Arrays.sort(newRows);
     return newRows;
-  }
-
-  private int[] findNewRows(int[] oldRows) {
-    int[] newRows = new int[oldRows.length];
-    for (int i = 0; i < newRows.length; i++) {
-      newRows[i] = mapping.findNewRow(oldRows[i]);
-    }
-    return newRows;
-  }
-
-  /** Returns the ascending union of two ascending arrays. */
-  private static int[] mergeRows(int[] left, int[] right) {
-    int[] rows = new int[left.length + right.length];
-    int count = 0;
-    int leftIndex = 0;
-    int rightIndex = 0;
-    while (leftIndex < left.length || rightIndex < right.length) {
-      int leftRow = leftIndex < left.length ? left[leftIndex] : Integer.MAX_VALUE;
-      int rightRow = rightIndex < right.length ? right[rightIndex] : Integer.MAX_VALUE;
-      rows[count++] = Math.min(leftRow, rightRow);
-      leftIndex += leftRow <= rightRow ? 1 : 0;
-      rightIndex += rightRow <= leftRow ? 1 : 0;
-    }
-    return Arrays.copyOf(rows, count);
   }
 
   private static BitSet listInputColumns(Grouping grouping) {
@@ -215,22 +200,29 @@ final class SnapshotDifference {
     int newBatchIndex = mapping.findNewBatchIndex(oldBatchIndex);
     RowBatch oldBatch = oldContext.getSnapshot().getBatch(oldBatchIndex);
     RowBatch newBatch = newContext.getSnapshot().getBatch(newBatchIndex);
-    BitSet rows = newBatch.findDifferingRows(oldBatch, column);
-    rows.or(oldContext.exceptions().findBatchRows(oldContext.getSnapshot(), oldBatchIndex, column));
-    rows.or(newContext.exceptions().findBatchRows(newContext.getSnapshot(), newBatchIndex, column));
-    rows.andNot(oldBatch.getDeletedRows());
-    rows.andNot(newBatch.getDeletedRows());
+    int[] rows = newBatch.findDifferingRows(oldBatch, column);
+    rows = mergeRows(rows, listExceptedRows(oldContext, oldBatchIndex, column));
+    rows = mergeRows(rows, listExceptedRows(newContext, newBatchIndex, column));
+    BitSet oldDeletedRows = oldBatch.getDeletedRows();
+    BitSet newDeletedRows = newBatch.getDeletedRows();
     int firstRow = oldContext.getSnapshot().getFirstRow(oldBatchIndex);
-    var snapshotRows = new IntArrayList();
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      snapshotRows.add(firstRow + row);
+    var snapshotRows = new IntArrayList(rows.length);
+    for (int row : rows) {
+      if (!oldDeletedRows.get(row) && !newDeletedRows.get(row)) {
+        snapshotRows.add(firstRow + row);
+      }
     }
     return snapshotRows.toIntArray();
   }
 
+  private static int[] listExceptedRows(CountContext context, int batchIndex, int column) {
+    return context.exceptions().findBatchRows(context.getSnapshot(), batchIndex, column).stream()
+        .toArray();
+  }
+
   /** A cursor needs ascending rows, so this compares each ascending run of the new rows. */
   private void compareCells(int column, int[] oldRows, IntList changedRows) {
-    int[] newRows = findNewRows(oldRows);
+    int[] newRows = mapping.findNewRows(oldRows);
     int start = 0;
     for (int end = 1; end <= newRows.length; end++) {
       if (end == newRows.length || newRows[end] < newRows[end - 1]) {
@@ -254,6 +246,13 @@ final class SnapshotDifference {
           || oldContext.exceptions().isExcepted(oldCells.getRow(), column)
               != newContext.exceptions().isExcepted(newCells.getRow(), column)) {
         changedRows.add(oldCells.getRow());
+        newContext
+            .cellCache()
+            .addChange(
+                column,
+                newCells.getRow(),
+                oldCells.getEncodedValue(column),
+                newCells.getEncodedValue(column));
       }
     }
   }

@@ -63,6 +63,13 @@ public final class TupleHasher {
         + sumHashes(valueHashers, grouping.getValueColumns(), values);
   }
 
+  /** Returns the fingerprint of the tuple that {@code cursor} has encoded last. */
+  public long computeFingerprint(Grouping grouping, TupleCursor cursor) {
+    return cursor.isSnapshotTuple()
+        ? cursor.sumSnapshotHashes(valueHashers)
+        : computeFingerprint(grouping, cursor.getKey(), cursor.getValues());
+  }
+
   long getFingerprintSeed() {
     return fingerprintSeed;
   }
@@ -71,7 +78,7 @@ public final class TupleHasher {
     return keyHashers[column];
   }
 
-  CellHasher getValueHasher(int column) {
+  public CellHasher getValueHasher(int column) {
     return valueHashers[column];
   }
 

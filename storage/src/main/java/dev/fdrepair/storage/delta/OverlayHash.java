@@ -1,0 +1,42 @@
+package dev.fdrepair.storage.delta;
+
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowSets;
+import java.util.List;
+
+/** The sum of the hashes of the cells that some deltas put in place of those of one column. */
+public final class OverlayHash {
+  private long hashSum;
+  private int[] replacedRows = {};
+
+  private OverlayHash() {}
+
+  /** Applies {@code deltas}, the oldest first, to {@code original}. */
+  public static OverlayHash hashDeltas(
+      ColumnVector original, List<ChangedCells> deltas, CellHasher hasher) {
+    var result = new OverlayHash();
+    ColumnVector vector = original;
+    for (ChangedCells cells : deltas) {
+      int[] rows = cells.listRows();
+      int[] newRows = RowSets.subtractRows(rows, result.replacedRows);
+      result.hashSum +=
+          hasher.sumAllHashes(cells.getValues(), cells.getCount())
+              - hasher.sumHashes(vector, RowSets.subtractRows(rows, newRows));
+      result.replacedRows = RowSets.mergeRows(result.replacedRows, newRows);
+      vector = cells.applyTo(vector);
+    }
+    return result;
+  }
+
+  /**
+   * Returns the sum of the hashes of all cells under these deltas, less that under {@code other}.
+   * It reads no cell of {@code original} that both replace, because its two terms cancel.
+   */
+  public long computeDifference(OverlayHash other, ColumnVector original, CellHasher hasher) {
+    return hashSum
+        - other.hashSum
+        - hasher.sumHashes(original, RowSets.subtractRows(replacedRows, other.replacedRows))
+        + hasher.sumHashes(original, RowSets.subtractRows(other.replacedRows, replacedRows));
+  }
+}
