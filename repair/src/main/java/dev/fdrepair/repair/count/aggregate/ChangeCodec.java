@@ -5,6 +5,7 @@ import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads {@link MessageType#CHANGES} messages. One thread at a time uses it. */
@@ -16,6 +17,7 @@ final class ChangeCodec {
   private final MessageWriter encodedChanges = new MessageWriter();
   private final MessageWriter lastEncodedValues = new MessageWriter();
   private final long[] decodedAggregate;
+  private final long maxDeferralRoundBytes;
 
   /** Null unless messages are deferred. Each is an owner, followed by the message's fields. */
   private @Nullable SpillableStringList deferredMessages;
@@ -24,6 +26,9 @@ final class ChangeCodec {
 
   ChangeCodec(GroupingChannel channel) {
     this.channel = channel;
+    maxDeferralRoundBytes =
+        channel.getMaxRoundBytes()
+            * (channel.getContext().isTableLarge() ? 1 : DEFERRAL_ROUND_FACTOR);
     decodedAggregate = new long[channel.getAggregateFormat().getWidth()];
   }
 
@@ -88,8 +93,7 @@ final class ChangeCodec {
   }
 
   private boolean isRoundFull() {
-    int factor = channel.getContext().isTableLarge() ? 1 : DEFERRAL_ROUND_FACTOR;
-    return channel.getChannel().getQueuedBytes() / factor >= channel.getMaxRoundBytes();
+    return channel.getChannel().getQueuedBytes() >= maxDeferralRoundBytes;
   }
 
   private void writeFields(ByteSlice key, MessageWriter writer) {
@@ -99,11 +103,18 @@ final class ChangeCodec {
     lastEncodedValues.clear();
   }
 
-  /** Adds the encoded changes of one message to {@code group}. */
-  void readChanges(MessageReader reader, int sender, GroupStore store, int group) {
+  /** Adds the {@code changes} of one message to {@code group}. */
+  void readChanges(ByteSlice changes, int sender, GroupStore store, int group) {
+    MessageReader reader = changes.openReader();
     ByteSlice values = ByteSlice.EMPTY;
     while (reader.hasRemaining()) {
-      values = readDifference(reader, values);
+      int prefixLength = reader.readInt();
+      int suffixLength = reader.readInt();
+      ByteSlice middle = reader.readSlice();
+      values =
+          prefixLength == 0 && suffixLength == 0
+              ? middle
+              : replaceMiddle(values, prefixLength, suffixLength, middle);
       GroupingChannel.readAggregate(reader, decodedAggregate);
       int variant = store.addAggregate(group, values, decodedAggregate);
       if (reader.readBoolean()) {
@@ -112,19 +123,15 @@ final class ChangeCodec {
     }
   }
 
-  private static ByteSlice readDifference(MessageReader reader, ByteSlice previous) {
-    int prefixLength = reader.readInt();
-    int suffixLength = reader.readInt();
-    ByteSlice middle = reader.readSlice();
-    if (prefixLength == 0 && suffixLength == 0) {
-      return middle;
-    }
-    ByteSlice prefix = previous.getRange(0, prefixLength);
-    ByteSlice suffix = previous.getRange(previous.getLength() - suffixLength, previous.getLength());
-    var values = new MessageWriter(prefixLength + middle.getLength() + suffixLength);
-    values.writeRawBytes(prefix);
-    values.writeRawBytes(middle);
-    values.writeRawBytes(suffix);
-    return values.asSlice();
+  private static ByteSlice replaceMiddle(
+      ByteSlice previous, int prefixLength, int suffixLength, ByteSlice middle) {
+    Objects.checkFromToIndex(0, Math.max(prefixLength, suffixLength), previous.getLength());
+    int suffixStart = prefixLength + middle.getLength();
+    byte[] values = new byte[suffixStart + suffixLength];
+    System.arraycopy(previous.array(), previous.start(), values, 0, prefixLength);
+    System.arraycopy(middle.array(), middle.start(), values, prefixLength, middle.getLength());
+    System.arraycopy(
+        previous.array(), previous.end() - suffixLength, values, suffixStart, suffixLength);
+    return ByteSlice.of(values);
   }
 }

@@ -274,7 +274,7 @@ final class ChangeSender {
 
   /** Reads the changes that follow the key in a {@link MessageType#CHANGES} message. */
   void readChanges(MessageReader reader, int sender, GroupStore store, int group) {
-    codec.readChanges(reader.readSlice().openReader(), sender, store, group);
+    codec.readChanges(reader.readSlice(), sender, store, group);
   }
 
   private void applyLocally(ByteSlice key, int group, SplitGroups target) {

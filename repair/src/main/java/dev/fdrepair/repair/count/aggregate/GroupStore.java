@@ -52,6 +52,10 @@ final class GroupStore {
   private int lastGroup = NONE;
   private int lastGroupRecord;
 
+  /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   GroupStore(AggregateFormat format, SlabPool pool) {
     this(format, pool, ByteSlice::hashBytes);
   }
@@ -99,6 +103,20 @@ final class GroupStore {
     lastGroupRecord = record == NONE ? addGroup(key, keyHash) : record;
     lastGroup = records.getInt(lastGroupRecord, GROUP_NUMBER);
     return lastGroup;
+  }
+
+  /** Brings the groups with the first {@code count} of {@code keyHashes} into the CPU cache. */
+  void prefetchGroups(long[] keyHashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += groupSlots.getLikelyId((int) keyHashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      int record = groupSlots.getLikelyId((int) keyHashes[i]);
+      int variant = record == NONE ? NONE : records.getInt(record, FIRST_VARIANT);
+      sum += variant == NONE ? 0 : records.getInt(variant, valuesField);
+    }
+    prefetchedSum += sum;
   }
 
   /** Adds {@code aggregate} to the variant with {@code encodedValues}, and returns that variant. */

@@ -27,6 +27,7 @@ final class GroupingChannel {
 
   private final CountContext context;
   private final Grouping grouping;
+  private final long maxRoundBytes;
   private final ToLongFunction<ByteSlice> keyHasher;
   private final AggregateFormat aggregateFormat;
   private final SummaryFormat summaryFormat;
@@ -39,7 +40,7 @@ final class GroupingChannel {
   }
 
   GroupingChannel(CountContext context, Grouping grouping) {
-    this(context, grouping, key -> context.hasher().hashKey(grouping, key));
+    this(context, grouping, context.hasher().createKeyHasher(grouping));
   }
 
   /** {@code keyHasher} returns the hash that selects the owner of an encoded key. */
@@ -47,6 +48,7 @@ final class GroupingChannel {
     this.keyHasher = keyHasher;
     this.context = context;
     this.grouping = grouping;
+    maxRoundBytes = getMaxRoundBytes(context);
     aggregateFormat = new AggregateFormat(context.table().getRuleSet(), grouping);
     summaryFormat = new SummaryFormat(grouping);
   }
@@ -81,7 +83,7 @@ final class GroupingChannel {
 
   /** Returns the size above which a sender keeps its remaining messages for a later round. */
   long getMaxRoundBytes() {
-    return getMaxRoundBytes(context);
+    return maxRoundBytes;
   }
 
   static long getMaxRoundBytes(CountContext context) {

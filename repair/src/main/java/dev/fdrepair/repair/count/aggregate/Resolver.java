@@ -40,9 +40,16 @@ final class Resolver {
 
   /** Returns the group of {@code key}, whose variants the caller then changes in the store. */
   int openGroup(ByteSlice key) {
-    int group = store.findOrAddGroup(key);
+    return openGroup(key, channel.hashKey(key));
+  }
+
+  /** Like {@link #openGroup(ByteSlice)}, for a caller that has hashed the key. */
+  int openGroup(ByteSlice key, long keyHash) {
+    int group = store.findOrAddGroup(key, keyHash);
     candidateGroups.set(group);
-    cachedSummaries.remove(group);
+    if (!cachedSummaries.isEmpty()) {
+      cachedSummaries.remove(group);
+    }
     return group;
   }
 

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -40,6 +41,16 @@ final class RowLocator {
   /** One address of a group may be that of a row which has left it. */
   private static final int SAMPLED_ADDRESS_COUNT = 2;
 
+  /**
+   * An entry's rows are up to six dependent cache misses away. Those of so many entries overlap.
+   */
+  private static final int SELECTION_BATCH_SIZE = 64;
+
+  private static final int MAX_PREFETCHED_COUNT = 4;
+
+  private record Selection(
+      ByteSlice key, ByteSlice summary, int majorityWorker, LongList addresses, int sender) {}
+
   private final GroupingChannel channel;
   private final CountContext context;
   private final @Nullable KeyIndex index;
@@ -56,6 +67,7 @@ final class RowLocator {
   private final Int2ObjectMap<BitSet> changedRowsByBatch = new Int2ObjectOpenHashMap<>();
   private final IntArrayList localRows = new IntArrayList();
   private final LongArrayList remoteAddresses = new LongArrayList();
+  private final List<Selection> receivedSelections = new ArrayList<>();
   private SelectedGroups selectedGroups;
   private boolean isSampling;
 
@@ -97,16 +109,39 @@ final class RowLocator {
     return address;
   }
 
+  /** Reads the fields of a message, which takes effect at the next {@link #resolveSelections}. */
   void handleSelection(MessageReader reader, int sender) {
     ByteSlice key = reader.readSlice();
     ByteSlice summary = reader.readSlice();
     int majorityWorker = reader.readInt() - 1;
-    var addresses = new LongArrayList();
-    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+    int addressCount = reader.readElementCount();
+    var addresses = new LongArrayList(addressCount);
+    for (int i = 0; i < addressCount; i++) {
       addresses.add(RowAddresses.readAddress(reader, context.getWorkerIndex()));
     }
-    resolveAddresses(addresses, sender);
-    distributeRows(key, summary, majorityWorker);
+    receivedSelections.add(new Selection(key, summary, majorityWorker, addresses, sender));
+    if (receivedSelections.size() == SELECTION_BATCH_SIZE) {
+      resolveSelections();
+    }
+  }
+
+  void resolveSelections() {
+    var entries = new LongArrayList();
+    for (Selection selection : receivedSelections) {
+      for (int i = 0; i < Math.min(selection.addresses.size(), MAX_PREFETCHED_COUNT); i++) {
+        if (RowAddresses.getKind(selection.addresses.getLong(i)) == RowAddresses.Kind.ENTRY) {
+          entries.add(selection.addresses.getLong(i));
+        }
+      }
+    }
+    if (!entries.isEmpty()) {
+      getIndex().prefetchEntries(entries.toLongArray());
+    }
+    for (Selection selection : receivedSelections) {
+      resolveAddresses(selection.addresses, selection.sender);
+      distributeRows(selection.key, selection.summary, selection.majorityWorker);
+    }
+    receivedSelections.clear();
   }
 
   /**

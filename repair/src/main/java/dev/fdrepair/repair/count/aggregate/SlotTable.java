@@ -47,6 +47,11 @@ final class SlotTable {
     return size == 0 ? NO_ID : (int) slots.get(slot) - 1;
   }
 
+  /** Returns the id in the slot at which the search for {@code hash} starts, or {@link #NO_ID}. */
+  int getLikelyId(int hash) {
+    return getId(hash & (slots.getSize() - 1));
+  }
+
   /**
    * Returns the id with {@code hash} that is the handle of a record with {@code string} in {@code
    * field}, or {@link #NO_ID}.

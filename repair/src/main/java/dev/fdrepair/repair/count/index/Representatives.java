@@ -107,6 +107,11 @@ final class Representatives {
     return rowCountLookup.applyAsLong(source);
   }
 
+  /** Returns the entry of {@code source} in the {@link #getDuplicateIndex duplicate index}. */
+  long getDuplicatesAddress(int source) {
+    return addressLookup.applyAsLong(source);
+  }
+
   KeyIndex getDuplicateIndex() {
     return duplicateIndex;
   }
@@ -123,7 +128,7 @@ final class Representatives {
 
   /** Visits this worker's duplicates of {@code source}, and adds an address if there are others. */
   void resolveSource(int source, IntConsumer rowVisitor, LongList remoteAddresses) {
-    long address = addressLookup.applyAsLong(source);
+    long address = getDuplicatesAddress(source);
     if (duplicateIndex.visitSources(address, rowVisitor) < getRowCount(source)) {
       remoteAddresses.add(address);
     }

@@ -36,6 +36,20 @@ public final class TupleHasher {
   }
 
   /**
+   * Returns {@link #hashKey} for one grouping, as a function that is faster for a single column.
+   */
+  public ToLongFunction<ByteSlice> createKeyHasher(Grouping grouping) {
+    List<Integer> columns = grouping.getKeyColumns();
+    CellHasher firstHasher = keyHashers[columns.getFirst()];
+    boolean isSingleColumn = columns.size() == 1;
+    // The first byte of a short cell that is not NULL is its whole length.
+    return key ->
+        isSingleColumn && key.array()[key.start()] == key.getLength()
+            ? firstHasher.hashCell(key.array(), key.start() + 1, key.getLength() - 1)
+            : sumHashes(keyHashers, columns, key);
+  }
+
+  /**
    * Returns the function from an encoded key of {@code grouping} to the key hash of its cells under
    * {@code narrowerGrouping}, whose key columns it includes.
    */
