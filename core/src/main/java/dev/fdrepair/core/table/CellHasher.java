@@ -18,6 +18,9 @@ public final class CellHasher {
   /** Beyond this length, rapidhash has collisions in UTF-8 text that hold under every seed. */
   private static final int MAX_RAPIDHASH_LENGTH = 112;
 
+  /** Decoding so many dictionary entries in order costs about as much as one scattered entry. */
+  private static final int MAX_ENTRIES_PER_ROW = 2;
+
   private final Hasher64 hasher;
   private final HashFunction longCellHasher;
 
@@ -38,6 +41,9 @@ public final class CellHasher {
     if (rows.length == 0) {
       return 0;
     }
+    if (column.getDictionarySize() / MAX_ENTRIES_PER_ROW <= rows.length) {
+      return sumEntryHashes(column, rows);
+    }
     long[] sum = new long[1];
     var _ =
         column.visitCells(
@@ -54,15 +60,13 @@ public final class CellHasher {
     return sum[0];
   }
 
-  /**
-   * Returns the sum of the hashes of the first {@code rowCount} cells. It hashes each entry once.
-   */
-  public long sumAllHashes(ColumnVector column, int rowCount) {
+  /** Hashes each dictionary entry once, which is faster unless there are far fewer rows. */
+  private long sumEntryHashes(ColumnVector column, int[] rows) {
     long[] hashesByCode = new long[column.getDictionarySize()];
     column.visitDictionary(
         (code, bytes, offset, length) -> hashesByCode[code] = hashCell(bytes, offset, length));
-    int[] codes = new int[rowCount];
-    column.readCodes(0, rowCount, codes);
+    int[] codes = new int[rows.length];
+    column.gatherCodes(rows, rows.length, codes);
     long sum = 0;
     for (int code : codes) {
       sum += hashesByCode[code];

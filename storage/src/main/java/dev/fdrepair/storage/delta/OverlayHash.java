@@ -4,6 +4,7 @@ import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowSets;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The sum of the hashes of the cells that some deltas put in place of those of one column. */
 public final class OverlayHash {
@@ -21,7 +22,7 @@ public final class OverlayHash {
       int[] rows = cells.listRows();
       int[] newRows = RowSets.subtractRows(rows, result.replacedRows);
       result.hashSum +=
-          hasher.sumAllHashes(cells.getValues(), cells.getCount())
+          hasher.sumHashes(cells.getValues(), IntStream.range(0, rows.length).toArray())
               - hasher.sumHashes(vector, RowSets.subtractRows(rows, newRows));
       result.replacedRows = RowSets.mergeRows(result.replacedRows, newRows);
       vector = cells.applyTo(vector);

@@ -34,6 +34,7 @@ final class ChangeReceiver {
   }
 
   /** Reads the fields of a message, which takes effect at the next {@link #applyMessages}. */
+  @SuppressWarnings("ReferenceEquality") // Offsets are valid only in one array.
   void queueMessage(MessageReader reader, int source) {
     ByteSlice key = reader.readSlice();
     ByteSlice changes = reader.readSlice();

@@ -132,13 +132,12 @@ final class CachedColumn {
       return false;
     }
     int slotCount = cache.getSlotCount();
-    if (slotCount > locations.length) {
-      int capacity = slotCount + slotCount / 8;
-      if (!cache.tryReserveBytes((long) Integer.BYTES * (capacity - locations.length))) {
-        return false;
-      }
-      locations = Arrays.copyOf(locations, capacity);
+    int capacity = slotCount > locations.length ? slotCount + slotCount / 8 : locations.length;
+    // Even without growth, this fails if another thread has emptied the cache and its slots.
+    if (!cache.tryReserveBytes((long) Integer.BYTES * (capacity - locations.length))) {
+      return false;
     }
+    locations = IntArrays.ensureCapacity(locations, capacity);
     for (int change = 0; change < slots.length; change++) {
       locations[slots[change]] = unplacedChanges.getInt(2 * change + 1);
     }

@@ -219,6 +219,12 @@ public final class CellCache {
   }
 
   private static final class Cursor implements CellCursor {
+    private static final int PREFETCHED_ROW_COUNT = 128;
+
+    /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedSum;
+
     private final int rowCount;
     private int index = -1;
 
@@ -234,7 +240,23 @@ public final class CellCache {
 
     @Override
     public boolean advanceRow() {
-      return ++index < rowCount;
+      if (++index % PREFETCHED_ROW_COUNT == 0) {
+        for (int column = 0; column < bytes.length; column++) {
+          if (bytes[column] != null) {
+            prefetchCells(offsets[column], bytes[column]);
+          }
+        }
+      }
+      return index < rowCount;
+    }
+
+    /** In this short loop, the cache misses of many cells overlap. */
+    private void prefetchCells(int[] columnOffsets, byte[] cells) {
+      int sum = 0;
+      for (int i = index; i < Math.min(rowCount, index + PREFETCHED_ROW_COUNT); i++) {
+        sum += cells[columnOffsets[i]];
+      }
+      prefetchedSum += sum;
     }
 
     @Override

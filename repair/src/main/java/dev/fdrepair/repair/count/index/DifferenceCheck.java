@@ -5,6 +5,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.codec.CellCursor;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -101,13 +102,19 @@ final class DifferenceCheck {
    */
   static long sumHashes(CountContext context, int column, int[] rows, CellCursor cells) {
     CellHasher hasher = context.hasher().getValueHasher(column);
-    BitSet exceptedRows = context.exceptions().getRows(column);
-    long markHash = context.hasher().hashExceptedCell(column);
-    long sum = 0;
-    for (int i = 0; cells.advanceRow(); i++) {
-      sum += cells.hashValue(column, hasher) + (exceptedRows.get(rows[i]) ? markHash : 0);
+    long sum = hashExceptions(context, column, rows);
+    while (cells.advanceRow()) {
+      sum += cells.hashValue(column, hasher);
     }
     return sum;
+  }
+
+  private static long hashExceptions(CountContext context, int column, int[] rows) {
+    BitSet exceptedRows = context.exceptions().getRows(column);
+    return exceptedRows.isEmpty()
+        ? 0
+        : Arrays.stream(rows).filter(exceptedRows::get).count()
+            * context.hasher().hashExceptedCell(column);
   }
 
   private static BitSet findLiveRows(Snapshot snapshot) {
@@ -135,10 +142,21 @@ final class DifferenceCheck {
     }
   }
 
+  /** Like {@link #sumHashes}, for the cells in storage. */
   private static long sumStoredHashes(CountContext context, int column, int[] rows) {
-    var columns = new BitSet();
-    columns.set(column);
-    return sumHashes(
-        context, column, rows, CellCursor.openUncached(context.getSnapshot(), columns, rows));
+    Snapshot snapshot = context.getSnapshot();
+    CellHasher hasher = context.hasher().getValueHasher(column);
+    long sum = hashExceptions(context, column, rows);
+    for (int start = 0; start < rows.length; ) {
+      int batchIndex = snapshot.findBatchIndex(rows[start]);
+      int firstRow = snapshot.getFirstRow(batchIndex);
+      var batchRows = new IntArrayList();
+      for (; start < rows.length && rows[start] < snapshot.getFirstRow(batchIndex + 1); start++) {
+        batchRows.add(rows[start] - firstRow);
+      }
+      sum +=
+          hasher.sumHashes(snapshot.getBatch(batchIndex).getColumn(column), batchRows.toIntArray());
+    }
+    return sum;
   }
 }
