@@ -35,6 +35,9 @@ public final class PartSurvey {
   /** The speed of a restarted process that must still compile a pass's code. */
   private static final double COLD_SPEED = 0.25;
 
+  /** The ratios of smaller used shares are mostly noise, or work that only one node has. */
+  private static final double MIN_USUAL_USED_SHARE = 0.2;
+
   private final List<Report> reports;
 
   private final SortedMap<Integer, Integer> assignedHostsByShard = new TreeMap<>();
@@ -212,18 +215,31 @@ public final class PartSurvey {
             .filter(share -> share > 0)
             .toArray();
     double medianShare = shares.length == 0 ? 1 : Quantiles.median().compute(shares);
+    boolean comparesUsedShares = reports.stream().allMatch(Report::getComparesUsedShares);
     return reports.stream()
         .mapToDouble(report -> {
           if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
             return COLD_SPEED;
           }
           double share = report.getAvailableCpuShare();
-          double speed = share > 0 ? share / medianShare : 1;
+          double speed = share > 0 ? estimateSpeed(share, medianShare, comparesUsedShares) : 1;
           return report.getSlowdownFactor() > 1
               ? Math.min(speed, 1.0 / report.getSlowdownFactor())
               : speed;
         })
         .toArray();
+  }
+
+  /**
+   * All nodes serve about the same requests, so the share of its cores that a node uses for them
+   * also shows how slow those cores are. See journal/design/placement-by-availability.md.
+   */
+  private static double estimateSpeed(
+      double share, double medianShare, boolean comparesUsedShares) {
+    double speed = share / medianShare;
+    return comparesUsedShares && share < medianShare
+        ? Math.min(speed, Math.max(MIN_USUAL_USED_SHARE, 1 - medianShare) / (1 - share))
+        : speed;
   }
 
   private List<Integer> listReadingHolders(PartDescriptor part) {

@@ -80,6 +80,7 @@ public final class WorkBalancer {
             .setLimitBytes(exchange.getMemory().getLimitBytes())
             .setAvailableBytes(exchange.getMemory().getAvailableBytes())
             .setParallelism(scheduler.getParallelism())
+            .setComparesUsedShares(true)
             .setSlowdownFactor((float) slowdown.getFactor());
     if (isLarge && exchange.getWorkerCount() > 1) {
       report.setIsLarge(true).setAvailableCpuShare((float) availableCpuShare.get().orElse(0));
