@@ -8,7 +8,6 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
-import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.pass.RepairPass;
@@ -39,17 +38,36 @@ class SchedulingTest {
     assertThat(mixed.roundCount()).isLessThan(inRounds.roundCount());
   }
 
-  private static WorkloadTable.JobOutcome<List<List<Rewrite>>> runPass(
-      WorkloadTable table, int maxDirectCallCount) {
-    return table.runJob(context -> runPass(context, maxDirectCallCount));
+  /** The idle work depends on timing, which must change no message. */
+  @ParameterizedTest
+  @CsvSource({"insurer, 0", "insurer, 4", "claims, 4", "random, 0"})
+  void deferredSearchesChangeNoRewrite(String name, int maxDirectCallCount) {
+    Workload workload = Workloads.createWorkload(name, 30_000, 4, Map.of("error-rate", "0.15"));
+    var table = new WorkloadTable(workload, 5, scheduler);
+    InferenceParameters pipelined =
+        InferenceParameters.DEFAULT
+            .withValue(Parameter.MAX_DIRECT_CALL_COUNT, maxDirectCallCount)
+            .withValue(Parameter.MIN_PIPELINED_ROW_COUNT, 0);
+
+    var expected = runPass(table, InferenceParameters.DEFAULT);
+    var withIdleWork = runPass(table, pipelined);
+    var withoutIdleWork = runPass(table, pipelined.withValue(Parameter.MAX_IDLE_TASK_COUNT, 0));
+
+    assertThat(withIdleWork.results()).isEqualTo(expected.results());
+    assertThat(withoutIdleWork).isEqualTo(withIdleWork);
   }
 
-  private static List<List<Rewrite>> runPass(WorkerContext context, int maxDirectCallCount) {
+  private static WorkloadTable.JobOutcome<List<List<Rewrite>>> runPass(
+      WorkloadTable table, int maxDirectCallCount) {
+    return runPass(
+        table,
+        InferenceParameters.DEFAULT.withValue(Parameter.MAX_DIRECT_CALL_COUNT, maxDirectCallCount));
+  }
+
+  private static WorkloadTable.JobOutcome<List<List<Rewrite>>> runPass(
+      WorkloadTable table, InferenceParameters parameters) {
     RepairOptions options =
-        new RepairOptions(RepairPolicy.GUARDED, 1, 1)
-            .withParameters(
-                InferenceParameters.DEFAULT.withValue(
-                    Parameter.MAX_DIRECT_CALL_COUNT, maxDirectCallCount));
-    return RepairPass.runFullPass(context, options).rewritesByBatch();
+        new RepairOptions(RepairPolicy.GUARDED, 1, 1).withParameters(parameters);
+    return table.runJob(context -> RepairPass.runFullPass(context, options).rewritesByBatch());
   }
 }

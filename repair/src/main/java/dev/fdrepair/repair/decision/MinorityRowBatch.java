@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +67,11 @@ final class MinorityRowBatch {
   }
 
   /**
-   * Starts the searches of the positions {@code [first, limit)}, and returns those that wait for
+   * Starts the searches of the ascending {@code positions}, and returns those that wait for
    * lookups. The others get their outcome.
    */
-  List<RowEvaluation> startSearches(int first, int limit) {
+  List<RowEvaluation> startSearches(int[] positions) {
     int sourceColumn = model.costs().getErrorModel().getSources().column();
-    int[] positions = IntStream.range(first, limit).toArray();
     int[] keyColumns = Ints.toArray(context.getTable().getSchema().keyColumns());
     var reader =
         new MinorityRowReader(

@@ -35,6 +35,12 @@ final class SearchRunner {
   /** A worker with this many times the keys that are expected of each takes rounds. */
   private static final int MAX_KEY_SKEW = 8;
 
+  /**
+   * Deferred searches join after so many batches. Those of the others have few keys by then, and
+   * end at about the same time.
+   */
+  private static final int DEFERRING_BATCH_COUNT = 4;
+
   private final EngineContext context;
   private final double maxCallCount;
 
@@ -42,6 +48,12 @@ final class SearchRunner {
   private long remainingKeyCount;
 
   private Runnable roundListener = () -> {};
+
+  /** Null unless searches have yet to join. */
+  private @Nullable Supplier<List<RowEvaluation>> deferredSearches;
+
+  /** The batches of lookups that have taken rounds. */
+  private int roundBatchCount;
 
   /** {@code rowCount} is an upper bound of the searches of all workers. */
   SearchRunner(EngineContext context, long rowCount) {
@@ -55,6 +67,19 @@ final class SearchRunner {
    */
   void setRoundListener(Runnable listener) {
     roundListener = listener;
+  }
+
+  /** Whether the next lookups take rounds, however few a worker has. It is equal on all workers. */
+  boolean requiresRounds() {
+    return !allowsDirectLookups(0);
+  }
+
+  /**
+   * Adds the incomplete searches of {@code supplier} to the next {@link #completeSearches}, after
+   * its first batches. When it calls that does not depend on timing.
+   */
+  void deferSearches(Supplier<List<RowEvaluation>> supplier) {
+    deferredSearches = supplier;
   }
 
   /** Lets other workers look up groups here, until the next round. */
@@ -79,9 +104,23 @@ final class SearchRunner {
     waiting.removeIf(RowEvaluation::isComplete);
     do {
       serveLookups();
+      if (roundBatchCount >= DEFERRING_BATCH_COUNT || !requiresRounds()) {
+        addDeferredSearches(waiting);
+      }
       advanceWithoutRounds(waiting, consumer);
+      if (waiting.isEmpty() && deferredSearches != null) {
+        addDeferredSearches(waiting);
+        advanceWithoutRounds(waiting, consumer);
+      }
       beforeRounds.run();
     } while (lookUpInRounds(listRequests(waiting)));
+  }
+
+  private void addDeferredSearches(List<RowEvaluation> waiting) {
+    if (deferredSearches != null) {
+      waiting.addAll(deferredSearches.get());
+      deferredSearches = null;
+    }
   }
 
   /** Advances each incomplete search with the groups that it knows. */
@@ -146,6 +185,7 @@ final class SearchRunner {
   /** Sets the summary of each group, and returns whether any worker had one. Collective. */
   private boolean lookUpInRounds(List<Group> groups) {
     roundListener.run();
+    roundBatchCount++;
     Supplier<long[]> keyCount = context.counter().getNextReductions().addSums(groups.size());
     Optional<List<GroupSummary>> summaries =
         context.counter().lookUpGroupsIfAny(Lists.transform(groups, Group::getKey));
@@ -197,11 +237,15 @@ final class SearchRunner {
     return incomplete;
   }
 
-  private void lookUpDirectly(List<Group> groups) {
+  private boolean allowsDirectLookups(int keyCount) {
     int workerCount = context.exchange().getWorkerCount();
-    if (workerCount <= maxCallCount
+    return workerCount <= maxCallCount
         || (remainingKeyCount <= maxCallCount * workerCount
-            && groups.size() <= MAX_KEY_SKEW * maxCallCount)) {
+            && keyCount <= MAX_KEY_SKEW * maxCallCount);
+  }
+
+  private void lookUpDirectly(List<Group> groups) {
+    if (allowsDirectLookups(groups.size())) {
       var keys = new GroupKey[groups.size()];
       context.runInParallel(keys.length, OBJECTS_PER_TASK, i -> keys[i] = groups.get(i).getKey());
       List<@Nullable GroupSummary> summaries =

@@ -51,13 +51,14 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
                 model,
                 cells,
                 findStartPosition(plan, batch),
-                findStartPosition(plan, batch + 1));
+                findStartPosition(plan, batch + 1),
+                selectedRowCount);
         if (batch == 0 && retractions.hasLargeLoad()) {
           context.timer().startPhase("retractions");
           tasks.runTasksDuringRounds(() -> retractions.checkAllMajorities(cells));
         }
         tasks
-            .runTasks(selectedRowCount)
+            .runTasks()
             .forEachOutcome(outcome -> {
               result.addOutcome(outcome);
               byte[] rewrites = outcome.rewrites();
