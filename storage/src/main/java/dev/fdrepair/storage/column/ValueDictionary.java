@@ -19,6 +19,10 @@ final class ValueDictionary {
   private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
   private static final int BLOCK_BOUND_COUNT = BLOCK_ENTRY_COUNT + 1;
   private static final int CHUNK_ENTRY_COUNT = 128;
+
+  /** This many consecutive codes are read faster as one range than one by one. */
+  private static final int MIN_RUN_LENGTH = 16;
+
   private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
 
@@ -291,7 +295,8 @@ final class ValueDictionary {
   private final class ChunkDecoder implements ValueDecoder {
     private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
     private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
-    private final int[] bounds = new int[CHUNK_ENTRY_COUNT / BLOCK_ENTRY_COUNT * BLOCK_BOUND_COUNT];
+    private final int[] bounds =
+        new int[(CHUNK_ENTRY_COUNT / BLOCK_ENTRY_COUNT + 1) * BLOCK_BOUND_COUNT];
     private byte[] stored = ByteArrays.EMPTY_ARRAY;
     private byte[] decoded = ByteArrays.EMPTY_ARRAY;
     private int[] decodedOffsets = IntArrays.EMPTY_ARRAY;
@@ -300,11 +305,12 @@ final class ValueDictionary {
     public int decodeChunk(int[] codes, int start, int end) {
       ReadBlocks reads = entryBytes.getReads();
       reads.expectAccesses(end - start);
-      int blockCount = countWholeBlocks(codes, start, end);
-      int entryCount =
-          blockCount == 0 ? 0 : copyBlocks(codes[start] >>> BLOCK_SHIFT, blockCount, reads);
+      int chunkEnd = Math.min(end, start + CHUNK_ENTRY_COUNT);
+      int runLength = measureRun(codes, start, chunkEnd);
+      int entryCount = runLength < MIN_RUN_LENGTH ? 0 : copyRun(codes[start], runLength, reads);
       if (entryCount == 0) {
-        entryCount = locateEntries(codes, start, end, reads);
+        entryCount =
+            locateEntries(codes, start, findRun(codes, start + runLength, chunkEnd), reads);
         copyEntries(entryCount, reads);
       }
       if (!symbols.isEmpty()) {
@@ -323,36 +329,54 @@ final class ValueDictionary {
       return entryOffsets;
     }
 
-    /** Returns the number of consecutive blocks with whose codes the range starts. */
-    private static int countWholeBlocks(int[] codes, int start, int end) {
-      int blockFirstCode = codes[start] & -BLOCK_ENTRY_COUNT;
-      int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
-      int count = 0;
-      while (count < maxCount && codes[start + count] == blockFirstCode + count) {
-        count++;
+    /** Returns the number of consecutive codes with which the range starts. */
+    private static int measureRun(int[] codes, int start, int end) {
+      int length = 1;
+      while (start + length < end && codes[start + length] == codes[start] + length) {
+        length++;
       }
-      return count >>> BLOCK_SHIFT;
+      return length;
     }
 
-    /** Copies as many of the blocks as fit in one chunk, and returns their number of entries. */
-    private int copyBlocks(int firstBlock, int blockCount, ReadBlocks reads) {
-      relativeOffsets.readRange(
-          firstBlock * BLOCK_BOUND_COUNT, blockCount * BLOCK_BOUND_COUNT, bounds);
-      int offset = getBlockOffset(firstBlock, reads) + bounds[0];
+    /** Returns an index at which a run probably starts, or else {@code end}. */
+    private static int findRun(int[] codes, int start, int end) {
+      for (int index = start; index + MIN_RUN_LENGTH <= end; index += MIN_RUN_LENGTH / 2) {
+        if (codes[index + MIN_RUN_LENGTH - 1] - codes[index] == MIN_RUN_LENGTH - 1
+            && codes[index + 1] - codes[index] == 1) {
+          return index;
+        }
+      }
+      return end;
+    }
+
+    /**
+     * Copies as many of the entries from {@code firstCode} as fit in one chunk, and returns their
+     * number. They are adjacent in the file.
+     */
+    private int copyRun(int firstCode, int runLength, ReadBlocks reads) {
+      Objects.checkFromIndexSize(firstCode, runLength, size);
+      int firstBlock = firstCode >>> BLOCK_SHIFT;
+      int blockCount = ((firstCode + runLength - 1) >>> BLOCK_SHIFT) - firstBlock + 1;
+      relativeOffsets.readRange(firstCode + firstBlock, runLength + blockCount, bounds);
+      int firstIndex = firstCode & (BLOCK_ENTRY_COUNT - 1);
+      int offset =
+          getBlockOffset(firstBlock, reads) + bounds[0] + predictOffset(firstIndex, meanBlockBytes);
       int length = 0;
       int entryCount = 0;
-      for (int first = 0; entryCount < blockCount * BLOCK_ENTRY_COUNT; first += BLOCK_BOUND_COUNT) {
-        int base = length - bounds[first];
-        for (int i = 1; i <= BLOCK_ENTRY_COUNT; i++) {
+      for (int block = 0; block < blockCount; block++, firstIndex = 0) {
+        int count = Math.min(BLOCK_ENTRY_COUNT - firstIndex, runLength - entryCount);
+        int first = entryCount + block;
+        int base = length - bounds[first] - predictOffset(firstIndex, meanBlockBytes);
+        for (int i = 1; i <= count; i++) {
           entryOffsets[entryCount + i] =
-              base + bounds[first + i] + predictOffset(i, meanBlockBytes);
+              base + bounds[first + i] + predictOffset(firstIndex + i, meanBlockBytes);
         }
-        int end = entryOffsets[entryCount + BLOCK_ENTRY_COUNT];
+        int end = entryOffsets[entryCount + count];
         if (end > (entryCount == 0 ? MAX_CHUNK_BYTES : MAX_ONE_PASS_BYTES)) {
           break;
         }
         length = end;
-        entryCount += BLOCK_ENTRY_COUNT;
+        entryCount += count;
       }
       Objects.checkFromIndexSize(offset, length, entryBytes.getByteCount());
       stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
@@ -362,7 +386,7 @@ final class ValueDictionary {
 
     /** Returns the number of entries in the chunk. */
     private int locateEntries(int[] codes, int start, int end, ReadBlocks reads) {
-      int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
+      int maxCount = end - start;
       for (int i = 0; i < maxCount; i++) {
         ranges[i] = locateUnrecordedEntry(codes[start + i]);
       }

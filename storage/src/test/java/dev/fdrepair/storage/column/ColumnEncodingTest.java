@@ -47,6 +47,35 @@ class ColumnEncodingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 10", "40, 256", "3000, 4"})
+  void runsOfCodesAreDecodedAtAnyOffset(int maxLength, int alphabetSize) {
+    EncodedColumn column =
+        encodeColumn(
+            IntStream.range(0, 2_000)
+                .mapToObj(seed -> generateValue(seed, maxLength, alphabetSize))
+                .toList());
+    int size = column.getDictionarySize();
+    int[] codes =
+        random
+            .ints(300, 0, size)
+            .flatMap(first -> IntStream.range(first, Math.min(size, first + random.nextInt(150))))
+            .toArray();
+    var visited = new Value[codes.length];
+
+    column.visitValues(
+        codes,
+        codes.length,
+        (index, bytes, offset, length) ->
+            visited[index] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+
+    assertThat(Arrays.asList(visited))
+        .isEqualTo(
+            IntStream.of(codes)
+                .mapToObj(code -> code == 0 ? Value.of("") : column.decodeValue(code))
+                .toList());
+  }
+
   @Test
   void packedIntegersRoundTripAtEveryBitWidth() {
     for (int bitWidth = 0; bitWidth < Integer.SIZE; bitWidth++) {
