@@ -2,9 +2,7 @@ package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -44,28 +42,29 @@ final class SharedKeyFinder {
     byte[][] received =
         exchange.exchangeAll(
             fingerprintsByOwner.stream().map(ByteOutput::toByteArray).toArray(byte[][]::new));
-    IntSet repeated = findRepeatedFingerprints(received);
+    FingerprintSet repeated = findRepeatedFingerprints(received);
     byte[][] responses =
         Stream.of(received)
             .map(message -> filterFingerprints(message, repeated))
             .toArray(byte[][]::new);
-    var shared = new IntOpenHashSet(readFingerprints(exchange.exchangeAll(responses)));
-    return shared.isEmpty() ? _ -> false : hash -> shared.contains((int) hash);
+    var shared = new FingerprintSet(readFingerprints(exchange.exchangeAll(responses)));
+    return hash -> shared.contains((int) hash);
   }
 
-  private static IntSet findRepeatedFingerprints(byte[][] messages) {
+  private static FingerprintSet findRepeatedFingerprints(byte[][] messages) {
     int[] fingerprints = readFingerprints(messages);
     Arrays.sort(fingerprints);
-    var repeated = new IntOpenHashSet(0, Hash.VERY_FAST_LOAD_FACTOR);
+    var repeated = new IntArrayList();
     for (int i = 1; i < fingerprints.length; i++) {
-      if (fingerprints[i] == fingerprints[i - 1]) {
+      if (fingerprints[i] == fingerprints[i - 1]
+          && (i == 1 || fingerprints[i] != fingerprints[i - 2])) {
         repeated.add(fingerprints[i]);
       }
     }
-    return repeated;
+    return new FingerprintSet(repeated.toIntArray());
   }
 
-  private static byte[] filterFingerprints(byte[] message, IntSet repeated) {
+  private static byte[] filterFingerprints(byte[] message, FingerprintSet repeated) {
     var response = new ByteOutput();
     for (int fingerprint : readFingerprints(message)) {
       if (repeated.contains(fingerprint)) {
