@@ -72,7 +72,9 @@ public final class EntitySeparation {
       }
       if ((end - start > 1 || entityDeterminants[group.getDeterminant()].length > 0)
           && (canLeave(row, group) || rules.isProtectedKey(group.getDeterminant()))) {
-        List<Conflict> found = findSeparatingConflicts(row, conflicts.subList(start, end));
+        List<Conflict> ofGroup = conflicts.subList(start, end);
+        List<Conflict> found =
+            maySeparate(row, ofGroup) ? findSeparatingConflicts(row, ofGroup) : List.of();
         if (!found.isEmpty()) {
           separating = new ArrayList<>(separating);
           separating.addAll(found);
@@ -92,6 +94,33 @@ public final class EntitySeparation {
       hasRewritableInput |= row.isRewritable(input);
     }
     return hasRewritableInput;
+  }
+
+  /**
+   * Tests the conditions of {@link #findSeparatingConflicts} that are cheap, and that most dirty
+   * rows fail: an identifier conflicts, and either several rows have it or another column differs
+   * too.
+   */
+  private boolean maySeparate(ViolatingRow row, List<Conflict> conflicts) {
+    Group group = conflicts.getFirst().group();
+    int violatedCount = 0;
+    for (int column : rules.getDependents(group.getDeterminant())) {
+      violatedCount += group.getSummary().isViolated(column) ? 1 : 0;
+    }
+    for (Conflict conflict : conflicts) {
+      Value value = row.getValue(conflict.column());
+      Value other = conflict.conflicting().value();
+      if (value != null
+          && other != null
+          && !hasChange(conflict)
+          && !hasCopy(conflict)
+          && (group.countRows(conflict.column(), value) > 1
+              || (violatedCount > 1 && !ValueSimilarity.isOneKeystrokeApart(value, other)))
+          && isIdentifier(group.getDeterminant(), conflict.column())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Conflict> findSeparatingConflicts(ViolatingRow row, List<Conflict> conflicts) {
