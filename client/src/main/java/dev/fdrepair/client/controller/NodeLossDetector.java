@@ -47,6 +47,9 @@ public final class NodeLossDetector {
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
+  /** A local cluster has all of its nodes on one host. */
+  private static final int MAX_CHECKED_NEIGHBOR_COUNT = 16;
+
   private final Scheduler scheduler;
   private final Transport transport;
   private final Supplier<ShardMap> shardMaps;
@@ -80,6 +83,19 @@ public final class NodeLossDetector {
   public CompletableFuture<Boolean> checkConnection(int nodeId, Duration timeout) {
     return probeNode(nodeId, ShardMap.CONTROLLER_GROUP, timeout)
         .handle((_, failure) -> failure == null);
+  }
+
+  /** The nodes of a machine are lost together, and a later step would wait for each check. */
+  private void checkOtherNodesOfHost(int lostNodeId) {
+    ShardMap shardMap = shardMaps.get();
+    String host = shardMap.getAddress(lostNodeId).host();
+    shardMap.listNodes().stream()
+        .filter(node -> node != lostNodeId && shardMap.getAddress(node).host().equals(host))
+        .filter(node -> !isLost(node))
+        .limit(MAX_CHECKED_NEIGHBOR_COUNT)
+        .forEach(node -> {
+          var _ = failOnLoss(node, probeNode(node, ShardMap.CONTROLLER_GROUP, PAUSE_TIMEOUT));
+        });
   }
 
   /** The kernel answers for a paused process too, which only its own silence shows. */
@@ -204,11 +220,15 @@ public final class NodeLossDetector {
       Futures.onCompletion(
           loss,
           (isSilent, failure) -> {
+            boolean wasLost = isLost;
             for (Consumer<FdRepairException> abort : recordVerdict(failure == null && isSilent)) {
               abort.accept(
                   new FdRepairException(
                       ErrorCode.UNAVAILABLE,
                       "node " + nodeId + " does not answer, and its shards have other leaders"));
+            }
+            if (isLost && !wasLost) {
+              checkOtherNodesOfHost(nodeId);
             }
           });
     }
