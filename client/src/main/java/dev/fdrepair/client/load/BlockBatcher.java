@@ -33,7 +33,13 @@ public final class BlockBatcher {
 
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_HELD_BYTES = 32 << 20;
-  private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(2);
+
+  /** A flush costs a call to each node, so a large cluster holds its blocks for longer. */
+  private static final long HOLD_MILLIS_PER_NODE = 25;
+
+  private static final long MIN_HOLD_MILLIS = 2_000;
+  private static final long MAX_HOLD_MILLIS = 10_000;
+  private static final Duration SPARE_BUFFER_TIMEOUT = Duration.ofSeconds(2);
 
   /** More would queue in the network in front of client requests. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
@@ -67,6 +73,10 @@ public final class BlockBatcher {
     this.expectsMoreBlocks = expectsMoreBlocks;
   }
 
+  public boolean expectsMoreBlocks() {
+    return expectsMoreBlocks.getAsBoolean();
+  }
+
   /** Returns buffers that an earlier split has left, for the caller alone. */
   synchronized Deque<byte[]> takeBuffers() {
     return spareBuffers.isEmpty() ? new ArrayDeque<>() : spareBuffers.pop();
@@ -80,11 +90,11 @@ public final class BlockBatcher {
    */
   void addBlocks(List<Block> blocks, Deque<byte[]> buffers) {
     scheduler.await(getQueueEnd());
-    boolean holdsBlocks = expectsMoreBlocks.getAsBoolean();
+    boolean holdsBlocks = expectsMoreBlocks();
     synchronized (this) {
       if (holdsBlocks && spareBuffers.size() < MAX_SPARE_SPLIT_COUNT) {
         spareBuffers.push(buffers);
-        scheduler.schedule(MAX_HOLD_DURATION, () -> dropBuffers(buffers));
+        scheduler.schedule(SPARE_BUFFER_TIMEOUT, () -> dropBuffers(buffers));
       }
       boolean wasEmpty = heldBlocksByNode.isEmpty();
       for (Block block : blocks) {
@@ -98,7 +108,11 @@ public final class BlockBatcher {
       } else if (wasEmpty) {
         long flushIndex = flushCount;
         scheduler.schedule(
-            MAX_HOLD_DURATION,
+            Duration.ofMillis(
+                Math.clamp(
+                    HOLD_MILLIS_PER_NODE * heldBlocksByNode.size(),
+                    MIN_HOLD_MILLIS,
+                    MAX_HOLD_MILLIS)),
             () -> {
               flushBlocks(flushIndex);
               sendBatches();

@@ -18,6 +18,9 @@ public final class RowBlock {
   /** Only a block of one row is larger. That is never compressed. */
   static final int MAX_ORDINARY_BYTES = 256 << 10;
 
+  /** Setting up zstd costs more than sending this many bytes. */
+  private static final int MIN_COMPRESSED_BYTES = 2 << 10;
+
   private static final int SPARE_CAPACITY_DIVISOR = 8;
   private static final int MAX_TAG_BYTES = 10;
   private static final int MAX_LENGTH_BYTES = 5;
@@ -135,7 +138,10 @@ public final class RowBlock {
   /** Returns a request with the block's id and rows, which retains little spare capacity. */
   AppendBlockRequest.Builder createRequest(boolean compresses) {
     AppendBlockRequest.Builder request = AppendBlockRequest.newBuilder().setBlockId(blockId);
-    if (compresses && size <= MAX_ORDINARY_BYTES && ZstdFrames.hasNativeLibrary()) {
+    if (compresses
+        && size >= MIN_COMPRESSED_BYTES
+        && size <= MAX_ORDINARY_BYTES
+        && ZstdFrames.hasNativeLibrary()) {
       return request
           .setUncompressedSize(size)
           .setRows(UnsafeByteOperations.unsafeWrap(ZstdFrames.compressBytes(bytes, size)));

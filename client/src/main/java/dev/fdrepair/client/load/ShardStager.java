@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -389,14 +390,21 @@ final class ShardStager {
 
   private Map<Integer, FinishShardResponse> finishShards(
       Map<Integer, Integer> nodeByShard, IntFunction<FinishShardRequest.Builder> requestFactory) {
-    List<CompletableFuture<FinishShardResponse>> futures = new ArrayList<>();
-    nodeByShard.forEach((shard, nodeId) ->
-        futures.add(finishShard(nodeId, requestFactory.apply(shard).setShard(shard).build())));
-    List<FinishShardResponse> responses = calls.awaitAll(futures);
+    SortedMap<Integer, CompletableFuture<FinishShardResponse>> futures = new TreeMap<>();
+    // Consecutive calls to one node can share a packet.
+    nodeByShard.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEach(entry ->
+            futures.put(
+                entry.getKey(),
+                finishShard(
+                    entry.getValue(),
+                    requestFactory.apply(entry.getKey()).setShard(entry.getKey()).build())));
+    List<FinishShardResponse> responses = calls.awaitAll(List.copyOf(futures.values()));
     checkNoDuplicate(responses);
     Iterator<FinishShardResponse> inShardOrder = responses.iterator();
     Map<Integer, FinishShardResponse> responsesByShard = new TreeMap<>();
-    nodeByShard.keySet().forEach(shard -> responsesByShard.put(shard, inShardOrder.next()));
+    futures.keySet().forEach(shard -> responsesByShard.put(shard, inShardOrder.next()));
     return responsesByShard;
   }
 

@@ -122,7 +122,7 @@ final class LoadAttempt {
     return LongPoll.awaitResult(
         context.getScheduler(),
         part.result(),
-        context.sourceQueue().hasWaiters() ? QUEUED_POLL_DURATION : LongPoll.MAX_WAIT,
+        context.batcher().expectsMoreBlocks() ? QUEUED_POLL_DURATION : LongPoll.MAX_WAIT,
         () -> createProgress(part.sentRowCount()).build());
   }
 

@@ -22,6 +22,8 @@ import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.client.load.proto.SendPartRequest;
+import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.core.ErrorCode;
@@ -57,6 +59,7 @@ public final class LoadService {
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final LoadContext context;
+  private final ExpectedParts expectedParts;
 
   /**
    * On the Raft executor, the writers of a night's loads would be created in front of the clients'
@@ -76,6 +79,7 @@ public final class LoadService {
     openExecutor = environment.scheduler().createSerialExecutor("open-load");
     var calls = new NodeCalls(environment.scheduler(), transport);
     var sourceQueue = new TaskQueue(environment.scheduler());
+    expectedParts = new ExpectedParts(environment.scheduler());
     context =
         new LoadContext(
             nodeId,
@@ -87,7 +91,8 @@ public final class LoadService {
             sourceQueue,
             new TaskQueue(environment.scheduler()),
             new BlockBatcher(
-                new LeaderCalls(calls, controller.getLossDetector()), sourceQueue::hasWaiters),
+                new LeaderCalls(calls, controller.getLossDetector()),
+                () -> sourceQueue.hasWaiters() || expectedParts.hasParts()),
             compressesRows);
   }
 
@@ -109,8 +114,7 @@ public final class LoadService {
     dispatcher.register(LoadMethods.OPEN_SHARD, this::openShard);
     dispatcher.register(LoadMethods.APPEND_BLOCK, this::appendBlock);
     dispatcher.register(LoadMethods.APPEND_BATCH, this::appendBatch);
-    dispatcher.register(
-        LoadMethods.SEND_PART, request -> joinAttempt(request.getPlan().getId()).sendPart(request));
+    dispatcher.register(LoadMethods.SEND_PART, this::sendPart);
     dispatcher.register(LoadMethods.FINISH_SHARD, this::finishShard);
     dispatcher.register(LoadMethods.RENEW_UPLOAD, id -> useAttempt(id, LoadAttempt::renewLease));
     dispatcher.register(LoadMethods.END_UPLOAD, id -> useAttempt(id, this::discardAttempt));
@@ -121,6 +125,11 @@ public final class LoadService {
                 .recountEffect(request.getTableVersion()));
     dispatcher.register(LoadMethods.FIND_NEAR_DUPLICATES, this::findNearDuplicates);
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
+  }
+
+  private CompletableFuture<SendPartResponse> sendPart(SendPartRequest request) {
+    expectedParts.removePart(request.getSource());
+    return joinAttempt(request.getPlan().getId()).sendPart(request);
   }
 
   private CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
@@ -179,6 +188,7 @@ public final class LoadService {
           .build();
     }
     SourceDescription.Builder description = InputLayout.describeSource(source);
+    expectedParts.addPart(request.getSource());
     description
         .getFilesBuilderList()
         .forEach(file -> file.setHeaderLocation(prefix + file.getHeaderLocation()));
