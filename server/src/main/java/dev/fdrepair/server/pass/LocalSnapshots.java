@@ -169,17 +169,12 @@ public final class LocalSnapshots {
   }
 
   /**
-   * Calls {@code reader} with the job's assigned shards, which need not be led by this node. Their
-   * followers learn at once that the view exists.
+   * Calls {@code reader} with the job's assigned shards, which need not be led by this node.
    */
   <R> R openAssignedShards(JobContext job, TableInput input, Function<List<Part>, R> reader) {
     return readUnderLease(
         job.shards(),
-        () -> {
-          List<Part> parts = openShards(job, job.shards(), input.getView());
-          parts.forEach(part -> part.shard().updateFollowers());
-          return reader.apply(parts);
-        });
+        () -> reader.apply(openShards(job, job.shards(), input.getView())));
   }
 
   /** See {@link WorkBalancer#surveyParts}. */

@@ -88,6 +88,10 @@ public final class RepairWorker {
               job,
               copies,
               isWorthBalancing(parameters, assignedParts, !copies.isEmpty(), job.cancellation()));
+      if (survey.isPresent()) {
+        // A follower that gets a logical worker must know that the marker has committed.
+        assignedParts.forEach(part -> part.shard().updateFollowers());
+      }
       if (!EngineOptions.usesCpuShares(parameters.getOptions())) {
         survey = survey.map(PartSurvey::withoutCpuShares);
       }

@@ -110,9 +110,7 @@ final class ParticipantService {
     }
     OperationAttempt operation = step.getOperation();
     return applied.thenCompose(_ ->
-        replica.readInTask(
-            ShardReplica.selectLiveTable(operation.getTableId()),
-            table -> createCountTask(table, operation)));
+        replica.readLocallyInTask(operation.getTableId(), table -> createCountTask(table, operation)));
   }
 
   /**

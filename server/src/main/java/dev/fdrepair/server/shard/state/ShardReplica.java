@@ -261,6 +261,17 @@ public final class ShardReplica {
   }
 
   /**
+   * Like {@link #readInTask}, but asks no other replica. It sees at least the commands whose
+   * proposals have completed on this one.
+   */
+  public <T> CompletableFuture<T> readLocallyInTask(
+      long tableId, Function<ShardTable, Callable<T>> taskFactory) {
+    return withLease(() ->
+        pollLocalTable(tableId, taskFactory.andThen(Optional::of), Duration.ZERO)
+            .thenCompose(this::startReadTask));
+  }
+
+  /**
    * Like {@link #readInTask}, for a short task that must not wait for a pass's threads. {@code
    * taskFactory} uses only the thread-safe parts of the table, and may be called more than once.
    */
