@@ -194,6 +194,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether the prepare step of a pass without any decision also stages its empty patches. */
+  public boolean stagesEmptyPatchesInPrepare() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a coordinator may start, poll and release a job's workers through delegates. */
   public boolean delegatesJobCalls() {
     return isAtLeast(V9);

@@ -48,6 +48,14 @@ class RepairQualityTest {
     assertThat(evaluatePass(workload, 7)).isEqualTo(evaluatePass(workload, 1));
   }
 
+  /** With fewer rows than pairs of workers, the screen omits its sample and its checksums. */
+  @ParameterizedTest
+  @CsvSource({"insurer", "random", "logistics", "claims"})
+  void scoreOfASparseTableIsIndependentOfTheWorkerCount(String name) {
+    Workload workload = Workloads.createWorkload(name, 1_500, 5, Map.of("error-rate", "0.05"));
+    assertThat(evaluatePass(workload, 48)).isEqualTo(evaluatePass(workload, 1));
+  }
+
   @ParameterizedTest
   @CsvSource({"hospital, 0.923", "flights, 0.8", "beers, 0.097", "tax, 0.016"})
   void publicDatasetKeepsItsF1(String name, double minF1) throws IOException {

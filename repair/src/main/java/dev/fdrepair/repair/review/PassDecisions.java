@@ -56,6 +56,8 @@ public final class PassDecisions {
   /** The changes of id in {@link #sharedIds}, which bound the number of distinct ones. */
   private int sharedRunCount;
 
+  private boolean isPassEmpty;
+
   /** A whole decision. */
   public record Summary(long id, EncodedDecision representative, DecisionTotals totals) {}
 
@@ -110,6 +112,11 @@ public final class PassDecisions {
     decisions.addCells();
     decisions.combineSharedDecisions();
     return decisions;
+  }
+
+  /** Whether no worker has a rewrite or a withheld decision. */
+  public boolean isPassEmpty() {
+    return isPassEmpty;
   }
 
   /**
@@ -227,7 +234,10 @@ public final class PassDecisions {
     }
     var reductions = new ReductionBatch();
     Supplier<long[]> maxRangeCounts = reductions.addMaximums(localRangeCount);
+    Supplier<Boolean> hasAnyCell =
+        reductions.addDisjunction(rewrites.getCount() > 0 || !withheldDecisions.isEmpty());
     MessageReader[] requests = outbox.exchangeMessages(reductions.attachTo(exchange));
+    isPassEmpty = !hasAnyCell.get();
     int neededRangeCount = Math.toIntExact(maxRangeCounts.get()[0]);
     if (neededRangeCount == 0 || neededRangeCount > rangeCount) {
       return neededRangeCount;

@@ -30,6 +30,9 @@ public final class ConnectionKeepAlive {
   /** Below {@link #MAX_IDLE_TIME}. */
   private static final Duration CYCLE_DURATION = Duration.ofSeconds(24);
 
+  /** A connection that is skipped in one cycle still stays below {@link #MAX_IDLE_TIME}. */
+  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(5);
+
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
 
   private final Scheduler scheduler;
@@ -69,11 +72,14 @@ public final class ConnectionKeepAlive {
       for (int distance = 1; distance < nodeCount; distance++) {
         int peer = nodes.get((localIndex + distance) % nodeCount);
         scheduler.schedule(
-            CYCLE_DURATION.multipliedBy(distance).dividedBy(nodeCount),
-            () -> {
-              var _ = transport.call(peer, PING, Empty.getDefaultInstance(), PING_TIMEOUT);
-            });
+            CYCLE_DURATION.multipliedBy(distance).dividedBy(nodeCount), () -> pingIfIdle(peer));
       }
+    }
+  }
+
+  private void pingIfIdle(int peer) {
+    if (!transport.hasReceivedWithin(peer, PING.trafficClass(), MIN_IDLE_TIME)) {
+      var _ = transport.call(peer, PING, Empty.getDefaultInstance(), PING_TIMEOUT);
     }
   }
 }

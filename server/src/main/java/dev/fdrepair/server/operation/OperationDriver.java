@@ -250,7 +250,9 @@ final class OperationDriver {
       runPhase(
           Phase.PREPARE,
           statistics,
-          () -> participants.prepareAll(attempt.operation(), stagingCancellation));
+          dependencies.stager().hasEmptyPatches(staged)
+              ? () -> participants.prepareEmptyPatches(attempt.operation(), stagingCancellation)
+              : () -> participants.prepareAll(attempt.operation(), stagingCancellation));
     }
     DecideOperation.Builder decision = DecideOperation.newBuilder();
     staged.redaction().ifPresent(decision::setRedaction);

@@ -128,6 +128,11 @@ public final class Participants {
     appendStep(createStep(operation).setPrepare(true), cancellation);
   }
 
+  /** Like {@link #prepareAll}, but a shard without this attempt's patch stages an empty one. */
+  void prepareEmptyPatches(OperationRecord operation, Cancellation cancellation) {
+    appendStep(createStep(operation).setPrepare(true).setHasEmptyPatch(true), cancellation);
+  }
+
   /**
    * Applies the decision, and {@code retention}, which must have been computed after it. Returns
    * the statistics that are known only then.

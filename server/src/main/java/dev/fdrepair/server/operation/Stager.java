@@ -24,6 +24,13 @@ public interface Stager {
     return false;
   }
 
+  /**
+   * Whether the attempt with {@code result} may have left its empty patches to the prepare step.
+   */
+  default boolean hasEmptyPatches(Result result) {
+    return false;
+  }
+
   /** Returns the time left for an undecided operation that has no pass, and so no own timeout. */
   default Deadline getDeadline(OperationRecord operation) {
     return Deadline.COMMIT;

@@ -168,13 +168,10 @@ public final class LocalSnapshots {
     return parts.stream().mapToLong(part -> part.snapshot().estimateRowCount()).sum();
   }
 
-  /**
-   * Calls {@code reader} with the job's assigned shards, which need not be led by this node.
-   */
+  /** Calls {@code reader} with the job's assigned shards, which need not be led by this node. */
   <R> R openAssignedShards(JobContext job, TableInput input, Function<List<Part>, R> reader) {
     return readUnderLease(
-        job.shards(),
-        () -> reader.apply(openShards(job, job.shards(), input.getView())));
+        job.shards(), () -> reader.apply(openShards(job, job.shards(), input.getView())));
   }
 
   /** See {@link WorkBalancer#surveyParts}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
@@ -85,7 +86,7 @@ public final class PatchStager {
 
     /**
      * Sums the decisions of {@code result}, and starts to stage its patches unless the pass will
-     * abort. Every worker calls it.
+     * abort or commit nothing. Every worker calls it.
      */
     @Override
     public void acceptResult(RepairResult result) {
@@ -105,7 +106,11 @@ public final class PatchStager {
                 }
               });
       boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
-      if (passesGuards || parameters.getOptions().getDryRun()) {
+      boolean isLeftToPrepare =
+          decisions.isPassEmpty()
+              && ClusterVersion.toRunnable(parameters.getInput().getClusterVersion())
+                  .stagesEmptyPatchesInPrepare();
+      if ((passesGuards && !isLeftToPrepare) || parameters.getOptions().getDryRun()) {
         replication = stagePatches(input, parameters.getOperation(), result, decisions, records);
       }
       statistics = counts.describeResult(context, result);

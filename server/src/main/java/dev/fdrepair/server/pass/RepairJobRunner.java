@@ -58,6 +58,13 @@ public final class RepairJobRunner implements Stager {
   }
 
   @Override
+  public boolean hasEmptyPatches(Stager.Result result) {
+    return Release.getActiveVersion().stagesEmptyPatchesInPrepare()
+        && result.statistics().getRewrites() == 0
+        && result.statistics().getWithheldDecisions() == 0;
+  }
+
+  @Override
   public Stager.Result stageChange(StagingAttempt attempt) {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();

@@ -110,7 +110,8 @@ final class ParticipantService {
     }
     OperationAttempt operation = step.getOperation();
     return applied.thenCompose(_ ->
-        replica.readLocallyInTask(operation.getTableId(), table -> createCountTask(table, operation)));
+        replica.readLocallyInTask(
+            operation.getTableId(), table -> createCountTask(table, operation)));
   }
 
   /**

@@ -55,7 +55,7 @@ class JobDelegatesTest {
 
     PassStatistics statistics = fixture.passes.repairTable(TABLE, options).getStatistics();
 
-    assertThat(statistics.getRounds()).isLessThanOrEqualTo(13);
+    assertThat(statistics.getRounds()).isLessThanOrEqualTo(10);
     // Each member sends and receives one message per round, and each hub one to every other hub.
     assertThat(methods.count("exchange.deliver"))
         .isLessThanOrEqualTo(3 * NODE_COUNT * statistics.getRounds());

@@ -33,17 +33,22 @@ public record CountContext(
   /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
   private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
 
+  /** No key of a sparse table is split, so one worker may own all tuples. */
+  private static final int MIN_BUDGET_BYTES_PER_SPARSE_ROW = 256;
+
   /** Whether the budget is small in relation to the rows. It is equal on all workers. */
   public boolean isTableLarge() {
     return maxWorkerRowCount > options.memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_ROW;
   }
 
   /**
-   * Whether the table has fewer rows than there are pairs of workers. A round then costs more than
-   * the work or the bytes that it could save. It is equal on all workers.
+   * Whether the table has fewer rows than there are pairs of workers, and one worker could count
+   * all of them. A round then costs more than the work or the bytes that it could save. It is equal
+   * on all workers.
    */
   public boolean isTableSparse() {
-    return tableRowCount < (long) getWorkerCount() * getWorkerCount();
+    return tableRowCount < (long) getWorkerCount() * getWorkerCount()
+        && tableRowCount <= options.memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_SPARSE_ROW;
   }
 
   public CountContext withSlabs(SlabPool otherSlabs) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.SpillableLongList;
@@ -55,7 +56,7 @@ public final class IndexBuilder {
     context.slabs().setOverdraft(!context.isTableLarge());
     for (KeyIndex index :
         new IndexBuilder(context, maxHeapBytes)
-            .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
+            .buildIndexes(estimateStatistics(context, groupings))) {
       indexes.put(index.getSpec().grouping(), index);
     }
     context.slabs().setOverdraft(false);
@@ -63,10 +64,19 @@ public final class IndexBuilder {
     return indexes;
   }
 
+  /** Collective. */
+  private static Map<Grouping, KeyStatistics> estimateStatistics(
+      CountContext context, List<Grouping> groupings) {
+    return context.isTableSparse()
+        ? Maps.toMap(groupings, _ -> new KeyStatistics(context.tableRowCount(), IntSet.of()))
+        : new KeySample(context).estimateStatistics(groupings);
+  }
+
   /** Deduplicates the closures beside the other groupings, and then indexes their members. */
   private List<KeyIndex> buildIndexes(Map<Grouping, KeyStatistics> statistics) {
     timer.finishStep("sample");
-    List<DependencyClosure> closures = DependencyClosure.chooseClosures(context, statistics);
+    List<DependencyClosure> closures =
+        context.isTableSparse() ? List.of() : DependencyClosure.chooseClosures(context, statistics);
     List<IndexSpec> specs = new ArrayList<>();
     Map<Grouping, KeyStatistics> others = new LinkedHashMap<>(statistics);
     for (DependencyClosure closure : closures) {

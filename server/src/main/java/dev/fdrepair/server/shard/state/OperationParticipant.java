@@ -21,6 +21,7 @@ import dev.fdrepair.server.shard.proto.StoredRetention;
 import dev.fdrepair.server.shard.proto.TableCut;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.patch.PatchWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -196,7 +197,10 @@ public final class OperationParticipant {
               ? CommandResult.ACCEPTED
               : reject(ErrorCode.FAILED_PRECONDITION, operation, "is not an open restore");
       case SPLIT -> stageSplit(operation, command.getSplit(), position);
-      case PREPARE -> prepareOperation(operation, position);
+      case PREPARE ->
+          command.getHasEmptyPatch()
+              ? prepareEmptyPatch(operation, position)
+              : prepareOperation(operation, position);
       case FINISH -> finishOperation(operation, command.getFinish(), position);
       case STEP_NOT_SET ->
           reject(ErrorCode.INVALID_INPUT, operation, "has a command without a step");
@@ -348,6 +352,14 @@ public final class OperationParticipant {
       latest = latest.toBuilder().setSplit(split).setStagedAttempt(operation.getAttempt()).build();
     }
     return result;
+  }
+
+  private CommandResult prepareEmptyPatch(OperationAttempt operation, long position) {
+    CommandResult staged =
+        isPatchStaged(operation.getAttempt())
+            ? CommandResult.ACCEPTED
+            : stageFile(operation, StagedFile.newBuilder().setName(PatchWriter.NO_FILE).build());
+    return staged instanceof Rejected ? staged : prepareOperation(operation, position);
   }
 
   private CommandResult prepareOperation(OperationAttempt operation, long position) {
