@@ -1,8 +1,7 @@
 package dev.fdrepair.storage.column;
 
 import dev.fdrepair.core.Value;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +10,12 @@ import org.jspecify.annotations.Nullable;
  * after another keeps a single hash table in the processor's cache, instead of one per column.
  *
  * <p>A cell is one signed byte with its length and then its bytes. The byte is {@link #NULL_LENGTH}
- * for NULL, and {@link #LONG_VALUE_MARKER} before a 4-byte length. The cells are in pages of
- * growing size, because growing one array would allocate and copy three times their bytes. Confined
- * to one thread.
+ * for NULL, and {@link #LONG_VALUE_MARKER} before a 4-byte length. Confined to one thread.
  */
 public final class ColumnBuilder {
   static final int NULL_LENGTH = -1;
 
-  /** A page extends this far beyond the start of every cell. */
+  /** The array extends this far beyond the start of every cell. */
   static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
 
   private static final int FIXED_COPY_BYTES = 3 * Long.BYTES;
@@ -29,29 +26,8 @@ public final class ColumnBuilder {
   /** The builders of a wider table share the fixed buffers of this many columns. */
   private static final int MAX_FULL_SIZE_COLUMN_COUNT = 128;
 
-  /** A new page has this share of the earlier ones' bytes, which bounds the spare capacity. */
-  private static final int PAGE_SIZE_DIVISOR = 2;
-
-  /** Some whole cells, at the start of {@link #bytes}. */
-  static final class Page {
-    final byte[] bytes;
-    int byteCount;
-
-    private Page(int capacity) {
-      bytes = new byte[capacity + SHORT_VALUE_BYTES];
-    }
-
-    private int getFreeBytes() {
-      return bytes.length - SHORT_VALUE_BYTES - byteCount;
-    }
-  }
-
-  /** Those after {@link #pageIndex} are empty. */
-  private final List<Page> pages = new ArrayList<>(0);
-
-  private int pageIndex;
+  private byte[] cells = ByteArrays.EMPTY_ARRAY;
   private int byteCount;
-  private int expectedByteCount;
   private int rowCount;
   private final IntConsumer longValueListener;
 
@@ -112,37 +88,32 @@ public final class ColumnBuilder {
     return rowCount;
   }
 
-  /** Returns the heap bytes that the cells occupy, without the pages' spare capacity. */
+  /** Returns the heap bytes that the cells occupy, without the array's spare capacity. */
   public int getByteCount() {
     return byteCount + stagedByteCount;
   }
 
-  /** Sizes the next page for a little more than {@code factor} times the cells so far. */
+  /** Sizes the array for a little more than {@code factor} times the cells that it has. */
   public void expectGrowth(double factor) {
-    expectedByteCount = (int) (1.1 * factor * getByteCount());
+    cells =
+        ByteArrays.ensureCapacity(
+            cells, (int) (1.1 * factor * getByteCount()) + SHORT_VALUE_BYTES, byteCount);
   }
 
-  /** Removes all cells. Keeps the pages only if they were well used, which bounds idle capacity. */
+  /** Removes all cells. Keeps the array only if it was well used, which bounds idle capacity. */
   public void clear() {
-    long capacity = 0;
-    for (Page page : pages) {
-      capacity += page.bytes.length;
-      page.byteCount = 0;
+    if (cells.length > Math.max(maxIdleBytes, 2L * byteCount)) {
+      cells = ByteArrays.EMPTY_ARRAY;
     }
-    if (capacity > Math.max(maxIdleBytes, 2L * byteCount)) {
-      pages.clear();
-    }
-    pageIndex = 0;
     byteCount = 0;
-    expectedByteCount = 0;
     stagedByteCount = 0;
     rowCount = 0;
   }
 
-  /** Returns the pages with all cells, of which some may be empty. */
-  List<Page> flushAndGetPages() {
+  /** Returns an array that starts with all cells. */
+  byte[] flushAndGetBytes() {
     flushStaging();
-    return pages;
+    return cells;
   }
 
   private void endCell(int stagingEnd) {
@@ -154,39 +125,22 @@ public final class ColumnBuilder {
   }
 
   private void addLongValue(byte[] bytes, int offset, int length) {
+    staging[stagedByteCount] = LONG_VALUE_MARKER;
+    ByteStrings.storeWord(staging, stagedByteCount + 1, length);
+    endCell(stagedByteCount + 1 + Integer.BYTES);
     flushStaging();
-    Page page = reserveBytes(1 + Integer.BYTES + length);
-    page.bytes[page.byteCount] = LONG_VALUE_MARKER;
-    ByteStrings.storeWord(page.bytes, page.byteCount + 1, length);
-    System.arraycopy(bytes, offset, page.bytes, page.byteCount + 1 + Integer.BYTES, length);
-    page.byteCount += 1 + Integer.BYTES + length;
-    rowCount++;
+    appendBytes(bytes, offset, length);
     longValueListener.accept(length);
   }
 
   private void flushStaging() {
-    if (stagedByteCount > 0) {
-      Page page = reserveBytes(stagedByteCount);
-      System.arraycopy(staging, 0, page.bytes, page.byteCount, stagedByteCount);
-      page.byteCount += stagedByteCount;
-      stagedByteCount = 0;
-    }
+    appendBytes(staging, 0, stagedByteCount);
+    stagedByteCount = 0;
   }
 
-  /** Counts {@code length} further bytes, and returns the page that has room for them. */
-  private Page reserveBytes(int length) {
-    while (pageIndex < pages.size() && pages.get(pageIndex).getFreeBytes() < length) {
-      if (pages.get(pageIndex).byteCount == 0) {
-        pages.remove(pageIndex);
-      } else {
-        pageIndex++;
-      }
-    }
-    if (pageIndex == pages.size()) {
-      int capacity = Math.max(byteCount / PAGE_SIZE_DIVISOR, expectedByteCount - byteCount);
-      pages.add(new Page(Math.max(length, capacity)));
-    }
+  private void appendBytes(byte[] bytes, int offset, int length) {
+    cells = ByteArrays.grow(cells, byteCount + length + SHORT_VALUE_BYTES);
+    System.arraycopy(bytes, offset, cells, byteCount, length);
     byteCount += length;
-    return pages.get(pageIndex);
   }
 }

@@ -70,30 +70,26 @@ final class ValueInterner {
     signaturesByCode = LongArrays.grow(signaturesByCode, 2 * (rowCount + 1), 0);
     signaturesByCode[2 * ColumnVector.NULL_CODE + 1] = NULL_TAIL;
     resizeSlots(INITIAL_SLOT_COUNT);
-    int firstRow = 0;
-    for (ColumnBuilder.Page page : column.flushAndGetPages()) {
-      for (int offset = 0; offset < page.byteCount; ) {
-        int count = hashBatch(page.bytes, offset, page.byteCount);
-        offset = offsets[count - 1] + lengths[count - 1];
-        if (2 * (entries.getCount() - 1 + count) > slotMask + 1) {
-          boolean isNearlyUnique = entries.getCount() > firstRow - firstRow / 64;
-          resizeSlots(
-              Math.max(
-                  2 * (slotMask + 1),
-                  isNearlyUnique ? Integer.highestOneBit(4 * rowCount - 1) : 0));
-        }
-        int missCount = lookUpBatch(count, codes, firstRow);
-        codeMisses(page.bytes, missCount, codes, firstRow);
-        firstRow += count;
+    byte[] bytes = column.flushAndGetBytes();
+    int offset = 0;
+    for (int firstRow = 0; firstRow < rowCount; firstRow += BATCH_SIZE) {
+      int count = Math.min(BATCH_SIZE, rowCount - firstRow);
+      if (2 * (entries.getCount() - 1 + count) > slotMask + 1) {
+        boolean isNearlyUnique = entries.getCount() > firstRow - firstRow / 64;
+        resizeSlots(
+            Math.max(
+                2 * (slotMask + 1), isNearlyUnique ? Integer.highestOneBit(4 * rowCount - 1) : 0));
       }
+      offset = hashBatch(bytes, offset, count);
+      int missCount = lookUpBatch(count, codes, firstRow);
+      codeMisses(bytes, missCount, codes, firstRow);
     }
   }
 
-  /** Reads a batch of the cells from {@code firstOffset}, and returns their number. */
-  private int hashBatch(byte[] bytes, int firstOffset, int endOffset) {
+  /** Reads {@code count} cells from {@code firstOffset}, and returns the offset after them. */
+  private int hashBatch(byte[] bytes, int firstOffset, int count) {
     int offset = firstOffset;
-    int i = 0;
-    for (; i < BATCH_SIZE && offset < endOffset; i++) {
+    for (int i = 0; i < count; i++) {
       int length = bytes[offset++];
       long head;
       long tail = LONG_VALUE_TAIL;
@@ -115,7 +111,7 @@ final class ValueInterner {
       tails[i] = tail;
       offset += length;
     }
-    return i;
+    return offset;
   }
 
   private static int hashSignature(long head, long tail) {

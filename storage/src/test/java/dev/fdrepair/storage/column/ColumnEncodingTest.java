@@ -33,7 +33,7 @@ class ColumnEncodingTest {
   }
 
   @Test
-  void reusedPagesTakeCellsOfAnyLength() {
+  void reusedBuilderTakesCellsOfAnyLength() {
     for (int segment = 0; segment < 20; segment++) {
       List<Value> values =
           random
