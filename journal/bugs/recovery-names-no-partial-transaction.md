@@ -17,6 +17,8 @@ The command reads the lists before it promotes anything, from any replica, and r
 | Keep the lists only in memory | A survivor has usually restarted |
 | **A queue per pair, read before the promotion** | Chosen |
 
+On five processes, it named exactly the 3 of 12 missed transactions that were partial. That run also showed their times as 1970, because a commit time is logical, so the list has the client's clock.
+
 **Cost.** A checkpoint grows by about 50 bytes plus one key per entry, for about 1,024 entries. A survivor that was down for long has missed more than that, and the command then says that its list is incomplete.
 The transaction [stays partial](recovery-open-cases.md).
 

@@ -50,8 +50,7 @@ public record PartialTransactionView(
     if (transactions.isEmpty()) {
       return warning;
     }
-    var table =
-        new TextTable("COMMITTED", "MISSING ON SHARDS", "TABLE", "A KEY THAT IT HAS WRITTEN");
+    var table = new TextTable("STARTED", "MISSING ON SHARDS", "TABLE", "A KEY THAT IT HAS WRITTEN");
     for (TransactionJson transaction :
         transactions.subList(0, Math.min(transactions.size(), MAX_LINE_COUNT))) {
       table.addRow(

@@ -46,9 +46,11 @@ public final class PartialTransactionFinder {
       MultimapBuilder.hashKeys().linkedHashSetValues().build();
   private boolean isComplete = true;
 
-  private record TransactionId(long clientId, long sequence, long commitTime) {
+  private record TransactionId(
+      long clientId, long sequence, long commitTime, long startTimeMillis) {
     static TransactionId of(RecentParts.Part part) {
-      return new TransactionId(part.getClientId(), part.getSequence(), part.getCommitTime());
+      return new TransactionId(
+          part.getClientId(), part.getSequence(), part.getCommitTime(), part.getStartTimeMillis());
     }
   }
 
@@ -98,7 +100,7 @@ public final class PartialTransactionFinder {
             .sorted(Comparator.comparingLong(TransactionId::commitTime))
             .map(id ->
                 new PartialTransactions.Transaction(
-                    id.commitTime(),
+                    id.startTimeMillis(),
                     new TreeSet<>(missingShardsById.get(id)),
                     List.copyOf(partsById.get(id))))
             .toList(),

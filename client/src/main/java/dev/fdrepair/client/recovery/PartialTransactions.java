@@ -11,7 +11,10 @@ import java.util.SortedSet;
  *     if some shard has not answered
  */
 public record PartialTransactions(List<Transaction> transactions, boolean isComplete) {
-  /** {@code parts} are those of the shards that know of {@code missingShards}. */
+  /**
+   * {@code timeMillis} is its start by the client's clock. {@code parts} are those of the shards
+   * that know of {@code missingShards}.
+   */
   public record Transaction(long timeMillis, SortedSet<Integer> missingShards, List<Part> parts) {}
 
   /** The rows that one shard has in one table. {@code firstKey} is empty if that key is long. */

@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.scenario;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ImmutableList;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -409,14 +410,19 @@ class MissedChangeRecoveryTest {
 
     recoverShards(() -> IntStream.range(0, 20).forEach(pair -> writePair(table, "missed", pair)));
 
+    // The survivor can also lack the last writes before its power loss.
     List<String> survivingKeys =
-        IntStream.range(0, 20)
-            .mapToObj(pair -> findRows(table, "missed" + pair))
+        Stream.of("before", "missed")
+            .flatMap(
+                prefix -> IntStream.range(0, 20).mapToObj(pair -> findRows(table, prefix + pair)))
             .filter(rows -> rows.size() == 1)
             .map(rows -> rows.getFirst().getText("id"))
             .toList();
     assertThat(survivingKeys).isNotEmpty();
     assertThat(partialTransactions.isComplete()).isTrue();
+    assertThat(partialTransactions.transactions().getFirst().timeMillis())
+        .isCloseTo(
+            fixture.client.getEnvironment().scheduler().getCurrentTimeMillis(), within(60_000L));
     assertThat(partialTransactions.transactions())
         .map(transaction -> transaction.parts().getFirst().firstKey().getFirst())
         .containsExactlyElementsOf(survivingKeys);

@@ -47,6 +47,7 @@ final class RecentPartLog {
             .setClientId(commitId.getClientId())
             .setSequence(commitId.getSequence())
             .setCommitTime(commitTime)
+            .setStartTimeMillis(request.getTransactionStartMillis())
             .setTableId(request.getTableId())
             .setRowCount(request.getMutationsCount());
     if (request.getMutationsCount() > 0
