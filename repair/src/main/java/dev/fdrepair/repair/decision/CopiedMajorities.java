@@ -71,6 +71,11 @@ final class CopiedMajorities implements AutoCloseable {
     }
 
     @Override
+    public boolean skipsGroup(long rowCount, long equalRowCount) {
+      return !isSmallMajority(equalRowCount, rowCount);
+    }
+
+    @Override
     public boolean isWitness(Determinant determinant, RowHistory history) {
       return hasNoCopy(determinant, history);
     }
@@ -143,12 +148,16 @@ final class CopiedMajorities implements AutoCloseable {
   private static List<ValueAggregate> listSmallMajorities(ColumnSummary counts) {
     List<ValueAggregate> majorities = new ArrayList<>(2);
     for (ValueAggregate top : counts.topValues()) {
-      if (top.rowCount() <= RetractionCheck.MAX_COPY_RATIO * (counts.rowCount() - top.rowCount())
+      if (isSmallMajority(top.rowCount(), counts.rowCount())
           && (counts.rowCount() == 2 || counts.isMajorityValue(top.value()))) {
         majorities.add(top);
       }
     }
     return majorities;
+  }
+
+  private static boolean isSmallMajority(long rowCount, long groupRowCount) {
+    return rowCount <= RetractionCheck.MAX_COPY_RATIO * (groupRowCount - rowCount);
   }
 
   /** Returns those of {@code indexes} whose rows, which are in {@code localGroups}, are copies. */

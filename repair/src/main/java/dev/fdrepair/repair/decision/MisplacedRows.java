@@ -176,17 +176,18 @@ final class MisplacedRows {
     int[] keyColumns = rules.getKeyColumns(violation.getGroup().getDeterminant());
     int key = keyColumns[0];
     if (keyColumns.length > 1
+        || !row.getTimeline().getHistory(key).isNew()
         || !(row.getTimeline().hasNewChange() || rules.prefersLatest(key) || row.isTrusted())
         || row.getTimeline().findPreviousValue(violation.getColumn()) != null) {
       return false;
     }
     for (int determinant : rules.getDeterminantsOf(key)) {
-      if (!hasUnrelatedChange(row, determinant, key)) {
-        continue;
-      }
       for (int column : rules.getDependents(determinant)) {
-        if (Arrays.equals(rules.getDeterminantsOf(key), rules.getDeterminantsOf(column))
+        // The comparisons of values come last, because nearly every row fails an earlier test.
+        if (row.getTimeline().getHistory(column).isNew()
+            && Arrays.equals(rules.getDeterminantsOf(key), rules.getDeterminantsOf(column))
             && !SharedValues.mayBeExclusive(errors.getValueModel(key), errors.getValueModel(column))
+            && hasUnrelatedChange(row, determinant, key)
             && hasUnrelatedChange(row, determinant, column)) {
           return true;
         }

@@ -91,7 +91,9 @@ final class WitnessProbe {
         getChannel().requestFollowUpRound();
         return;
       }
-      probeGroup(store, group, resolver.summarizeGroupWithoutCache(group));
+      if (!isSkipped(store, group)) {
+        probeGroup(store, group, resolver.summarizeGroupWithoutCache(group));
+      }
       nextGroup = group + 1;
     }
     if (!hasProbedSplitGroups) {
@@ -122,6 +124,31 @@ final class WitnessProbe {
           GroupKey.readFrom(unwitnessedKeys.getString(i).openReader(), determinant.grouping()));
     }
     unwitnessedKeys.releaseMemory();
+  }
+
+  /** Without weights and exceptions, the largest variant has the top value of every column. */
+  private boolean isSkipped(GroupStore store, int group) {
+    if (channel.getAggregateFormat().getWidth() > 1) {
+      return false;
+    }
+    int largest = store.getFirstVariant(group);
+    long rowCount = 0;
+    for (int variant = largest; variant != GroupStore.NONE; variant = store.getNextVariant(variant)) {
+      rowCount += store.getRowCount(variant);
+      largest = store.getRowCount(variant) > store.getRowCount(largest) ? variant : largest;
+    }
+    return rowCount == 0
+        || (criteria.skipsGroup(rowCount, store.getRowCount(largest))
+            && !hasExceptedCell(store.getValues(largest)));
+  }
+
+  private static boolean hasExceptedCell(ByteSlice values) {
+    for (MessageReader cells = values.openReader(); cells.hasRemaining(); ) {
+      if (TupleCursor.isExcepted(cells.readEncodedValue())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void probeGroup(GroupStore store, int group, ByteSlice encodedSummary) {

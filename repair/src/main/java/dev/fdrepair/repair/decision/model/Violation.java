@@ -311,26 +311,36 @@ public final class Violation {
    * real value, or is absent and no clear majority against one.
    */
   public boolean isTiedDefault(@Nullable Value value) {
-    if (NullMarkers.isAbsent(rules.getTable(), column, value)) {
-      Side side = findSide(value);
-      return side != null
-          && !side.support().isPinned()
-          && side.support().editCount() == 0
-          && Iterables.all(sides, other -> other.support().weight() <= side.support().weight())
-          && hasRealConflictingValue(value, weight -> Support.CLEAR_MAJORITY_RATIO * weight - 1);
+    return isTiedAbsentValue(value)
+        || (value != null
+            && rules.getTable().isIsolatedKey(column, value)
+            && !NullMarkers.isAbsent(rules.getTable(), column, value)
+            && hasRealConflictingValue(value, weight -> weight));
+  }
+
+  /** Tests the counts first, which rule out nearly every value at less cost than its form. */
+  private boolean isTiedAbsentValue(@Nullable Value value) {
+    Side side = findSide(value);
+    if (side == null || side.support().isPinned() || side.support().editCount() != 0) {
+      return false;
     }
-    return value != null
-        && rules.getTable().isIsolatedKey(column, value)
-        && hasRealConflictingValue(value, weight -> weight);
+    for (int i = 0; i < sides.size(); i++) {
+      if (sides.get(i).support().weight() > side.support().weight()) {
+        return false;
+      }
+    }
+    return hasRealConflictingValue(value, weight -> Support.CLEAR_MAJORITY_RATIO * weight - 1)
+        && NullMarkers.isAbsent(rules.getTable(), column, value);
   }
 
   /** Whether a side is absent and a {@linkplain #isTiedDefault tied default}. */
   public boolean hasTiedAbsentValue() {
-    return Iterables.any(
-        sides,
-        side ->
-            NullMarkers.isAbsent(rules.getTable(), column, side.value())
-                && isTiedDefault(side.value()));
+    for (int i = 0; i < sides.size(); i++) {
+      if (isTiedAbsentValue(sides.get(i).value())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
