@@ -133,7 +133,9 @@ final class WitnessProbe {
     }
     int largest = store.getFirstVariant(group);
     long rowCount = 0;
-    for (int variant = largest; variant != GroupStore.NONE; variant = store.getNextVariant(variant)) {
+    for (int variant = largest;
+        variant != GroupStore.NONE;
+        variant = store.getNextVariant(variant)) {
       rowCount += store.getRowCount(variant);
       largest = store.getRowCount(variant) > store.getRowCount(largest) ? variant : largest;
     }
