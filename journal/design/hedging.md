@@ -70,6 +70,13 @@ The last job's busy time finds the worst four and needs no new measurement, so `
 The probe was deleted, with its second round. The sweep predicts slightly better and is not used. A table that has one job per night gets no use from a verdict of 15 minutes
 until its index build.
 
+**Two rules kept the slowest machines from a verdict.** In an index build on 64 machines, four needed 8.7, 6.9, 4.1 and 4.0 times the median's time per shard, and the same ones then ended the merge and the pass.
+Three were still warming up, which discarded the verdict: slow machines are the last to complete a warm-up. The fourth had been given one shard, and was judged as if it had two. A warm-up now only divides the factor by 1.75,
+and the divisor is the number of shards that the node has processed.
+
+That gained nothing in the next run, at `7aff034e`. Its slowest machine had factors of 3.7 and 2.6 during its warm-up, and got its verdict only after the nightly pass. The others stayed below 2.25, where
+[the placement](placement-by-availability.md#slow-cores) must find them.
+
 ## Measured
 
 ### On real machines

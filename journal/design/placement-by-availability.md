@@ -57,6 +57,26 @@ On [64 machines](../measurements/second-night-on-64-machines.md), adopters took 
 in the model, assumed costs of 1.2 and 1.6 give 19.4 and 19.4 s for the earlier nightly pass on 64 machines, 19.1 and 18.3 s for that run's (20.3 s without a move), and 41.8 and 43.9 s on 400.
 In that run's first pass the correlation was only 0.56, and the model has the moves losing: 62.5 s against 57.3 s. Its nodes' times were scaled to two workers, which overrates those that had one.
 
+## Slow cores
+
+The available share misses a slow core that has no stolen time. On 64 machines at `7aff034e`, one with a share of 0.46, against a median of 0.70, needed 19 CPU-seconds against 11. It kept both workers and
+caused 4.1 s of the pass's tails. In three nightly passes, the slopes of the logarithms were 1.5 to 1.7, not 1.
+
+All nodes serve about the same requests, so the share that a node *uses* for them shows the speed of its cores. A node below the median now gets the lower of two speeds: the ratio of the available shares, and the
+inverse ratio of the used ones. The table has the model's seconds, with 1.5 for a moved worker, so **these are estimates**. The rule was chosen on the first three columns. The last two are a later run.
+
+| Speed | First pass | Night 1 | Night 2 | Later run: first pass | Night 1 |
+|---|--:|--:|--:|--:|--:|
+| Equal | 83.7 | 23.3 | 23.7 | 99.4 | 20.9 |
+| The available share, as before | 57.5 | 18.5 | 23.1 | 60.7 | 16.4 |
+| Its square | 59.7 | 17.1 | 19.2 | 59.1 | 15.4 |
+| The inverse of the used share | 57.6 | 17.2 | 19.3 | 60.8 | 15.0 |
+| **The lower of the second and the fourth** | 57.5 | 17.9 | 21.1 | 60.7 | 15.0 |
+| The geometric mean of the squared share and the previous pass's speed | | 17.1 | 18.5 | | 15.8 |
+| The pass's own busy times, as an oracle | 56.2 | 15.7 | 14.6 | 54.5 | 15.0 |
+
+The used share alone is better in the model. It was not chosen because on an idle cluster it is a ratio of two small numbers, and would move workers by noise.
+
 ## Not built
 
 **Handing over leaders by the same share, for the merge.** The 30 s before a merge predict it badly. The slowest sweeps took 7.7 and 13.9 times the median, on machines whose shares had been only 1.5 and 1.2

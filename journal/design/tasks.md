@@ -143,7 +143,4 @@ With stolen tasks, the rewrite logs of nightly passes over `insurer`, `claims`, 
 The first use of a route and each broadcast need rounds. Searches that wait for those start only after the direct lookups of all others, so the first vote runs two chains of calls: 2.6 and 1.0 s on 64 machines.
 Taking rounds for the large first batches was meant to make that one chain. On eight local workers, it halved the calls from 40 to 17 and doubled the rounds from 8 to 16, because the second batch opens routes too. It was not kept.
 
-## Next steps
-
-1. Measure both tuning keys again on 64 machines, and on 400.
-2. The first use of each route costs up to four rounds. The count could prepare the routes of the previous pass.
+[lookup-rounds.md](lookup-rounds.md) has since lowered the limit of direct lookups to 32 workers.
