@@ -92,6 +92,8 @@ public final class NodeJvm {
     command.addAll(getStartupCacheOptions());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    // Its stack traces take 2% of the network threads' time.
+    command.add("-Dio.netty.leakDetection.level=disabled");
     command.add("-D" + NODE_JVM_PROPERTY + "=true");
     command.add("-D" + LogConfigurator.LEVEL_PROPERTY + "=INFO");
     command.addAll(overrides);

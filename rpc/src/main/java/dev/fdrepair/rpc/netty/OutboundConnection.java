@@ -14,8 +14,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -39,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final long MAX_UNSENT_BYTES = Transport.MAX_MESSAGE_BYTES;
+
+  /** Netty flushes at the upper limit, which by default would add a short packet to most calls. */
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   /** TCP takes minutes to detect a partition, and to resume after one. */
@@ -153,6 +160,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
         new Bootstrap()
             .group(eventLoop)
             .channel(NioSocketChannel.class)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_LIMITS)
             .handler(initializer)
             .connect(host, address.port());
     channel = connected.channel();

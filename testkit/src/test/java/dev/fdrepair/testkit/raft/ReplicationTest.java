@@ -128,6 +128,23 @@ class ReplicationTest {
     assertThat(read).isCompletedWithValue(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readAsksOnlyTheFollowerThatStoresTheWrites(int readFollower) {
+    cluster.assertConvergence();
+    RaftGroup<Integer> group = cluster.replicas[0].group;
+    cluster.simulation.getNetwork().isolateEndpoint(3 - readFollower);
+    cluster.awaitResult(group.readLinearizably(() -> true));
+    cluster.simulation.getNetwork().isolateEndpoint(readFollower);
+    cluster.awaitResult(cluster.proposeCommand(0));
+    List<String> methods = new ArrayList<>();
+    cluster.simulation.getNetwork().setRequestListener(methods::add);
+
+    cluster.awaitResult(group.readLinearizably(() -> true));
+
+    assertThat(methods).containsOnlyOnce("raft.checkTerm");
+  }
+
   @Test
   void onlyAConfirmedLeaderUsesTheConcurrentReader() {
     cluster.assertConvergence();

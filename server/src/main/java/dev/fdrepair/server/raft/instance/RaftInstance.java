@@ -140,7 +140,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
             guard,
             this::receiveMessage,
             snapshot -> executor.submit(() -> listener.onOversizedSnapshot(this, snapshot)));
-    this.throttle = new AppendThrottle(parts.context(), node);
+    this.throttle = new AppendThrottle(parts, node);
     this.proposer = new Proposer<>(parts.context(), node);
     this.writeDrain = new WriteDrain(parts.context(), node, sender, throttle);
     this.reconciler = new MembershipReconciler(parts, node, writeDrain);

@@ -87,6 +87,14 @@ final class ReadBarrier {
     return confirmation;
   }
 
+  /**
+   * Sends the next checks to {@code node}, which gets the writes. The more calls share a
+   * connection, the fewer responses need a TCP acknowledgement of their own.
+   */
+  void preferFollower(int node) {
+    quorum.promoteFollower(node);
+  }
+
   private CompletableFuture<Void> checkTerm(GroupStatus status) {
     if (!status.isLeader()) {
       return CompletableFuture.failedFuture(context.createNotLeaderError());

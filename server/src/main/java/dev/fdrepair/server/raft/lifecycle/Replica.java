@@ -59,12 +59,10 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
         GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, peers.getPlacement(), "starting");
     Scheduler scheduler = context.environment().scheduler();
     var pacesRequests = new AtomicBoolean();
+    var readBarrier = new ReadBarrier(context, this::getStatus, this::acceptsTerm);
     this.reads =
         new RequestBatcher<>(
-            scheduler,
-            context.executor(),
-            pacesRequests::get,
-            new ReadBarrier(context, this::getStatus, this::acceptsTerm)::confirmLeadership);
+            scheduler, context.executor(), pacesRequests::get, readBarrier::confirmLeadership);
     this.proposals =
         new RequestBatcher<>(scheduler, context.executor(), pacesRequests::get, this::proposeBatch);
     this.files =
@@ -74,7 +72,14 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
     this.lifecycle =
         new ReplicaLifecycle<>(
             new ReplicaParts<>(
-                context, id, definition.directory(), peers, files, stateMachine, pacesRequests),
+                context,
+                id,
+                definition.directory(),
+                peers,
+                files,
+                stateMachine,
+                pacesRequests,
+                readBarrier::preferFollower),
             newStatus -> publishStatus(newStatus, stateMachine));
   }
 

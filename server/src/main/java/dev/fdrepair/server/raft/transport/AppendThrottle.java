@@ -2,7 +2,9 @@ package dev.fdrepair.server.raft.transport;
 
 import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.RaftTiming;
+import dev.fdrepair.server.raft.group.ReplicaParts;
 import dev.fdrepair.server.raft.log.Command;
+import dev.fdrepair.server.raft.log.Endpoint;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Suppresses the appends that no commit needs. To Raft, a suppressed append is a lost message.
@@ -36,6 +39,7 @@ public final class AppendThrottle {
 
   private final GroupContext context;
   private final RaftNodeImpl node;
+  private final IntConsumer acknowledgementListener;
   private final HedgeTimer hedgeTimer;
   private final PreferredQuorum<RaftEndpoint> quorum = new PreferredQuorum<>();
   private final Set<RaftEndpoint> deferredFollowers = new LinkedHashSet<>();
@@ -46,8 +50,9 @@ public final class AppendThrottle {
 
   private long deferredBytes;
 
-  public AppendThrottle(GroupContext context, RaftNodeImpl node) {
-    this.context = context;
+  public AppendThrottle(ReplicaParts<?> parts, RaftNodeImpl node) {
+    this.context = parts.context();
+    this.acknowledgementListener = parts.acknowledgementListener();
     this.node = node;
     this.hedgeTimer = new HedgeTimer(context.executor()::schedule);
   }
@@ -70,6 +75,7 @@ public final class AppendThrottle {
   public void recordAcknowledgement(RaftEndpoint follower, long position) {
     if (position > node.state().commitIndex()) {
       quorum.promoteFollower(follower);
+      acknowledgementListener.accept(Endpoint.getReplica(follower).node());
     }
   }
 
