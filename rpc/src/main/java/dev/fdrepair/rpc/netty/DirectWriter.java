@@ -43,6 +43,10 @@ final class DirectWriter extends ChannelOutboundHandlerAdapter {
   /** Has at most one element for each thread that has written at the same time. */
   private static final Deque<Buffers> FREE_BUFFERS = new ConcurrentLinkedDeque<>();
 
+  /** Holds the time of each thread's last frame, to any connection. */
+  private static final ThreadLocal<long[]> LAST_FRAME_NANOS =
+      ThreadLocal.withInitial(() -> new long[] {System.nanoTime() - MIN_WRITE_INTERVAL.toNanos()});
+
   private final long minIntervalNanos;
   private @Nullable Output output;
   private int incompleteWriteCount;
@@ -88,14 +92,18 @@ final class DirectWriter extends ChannelOutboundHandlerAdapter {
     if (frame.readableBytes() > MAX_FRAME_BYTES || ThreadPriorities.isBackgroundThread()) {
       return false;
     }
+    // A thread that sends to many connections would otherwise make all of their system calls.
+    long[] lastFrameNanos = LAST_FRAME_NANOS.get();
+    long nowNanos = System.nanoTime();
+    boolean isBusyThread = nowNanos - lastFrameNanos[0] < minIntervalNanos;
+    lastFrameNanos[0] = nowNanos;
     Output target;
     IOException failure = null;
     synchronized (this) {
       target = output;
-      long nowNanos = System.nanoTime();
-      long intervalNanos = nowNanos - lastWriteNanos;
+      boolean isBusy = isBusyThread || nowNanos - lastWriteNanos < minIntervalNanos;
       lastWriteNanos = nowNanos;
-      if (target == null || incompleteWriteCount > 0 || intervalNanos < minIntervalNanos) {
+      if (target == null || incompleteWriteCount > 0 || isBusy) {
         return false;
       }
       try {
