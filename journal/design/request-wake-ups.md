@@ -62,7 +62,9 @@ Frames that are under 1 ms apart, on one connection or from one thread, still go
   | Receive buffers of 4 MB from the start | 4.1 | 7.3 | 27; 26 |
 
   The times did not differ beyond the noise. A call has two packets of overhead and 1.5 per segment, so the gain is in larger calls, and not in the transport.
-- **That copies and TLS matter in the merge.** On 64 machines all copies of the network threads were 1% of the node's samples, and the cipher 0.3%.
+- **That copies and TLS matter in the merge.** On 64 machines all copies of the network threads were 1% of the node's samples, and the cipher 0.3%. We then let the decoder fill a large frame's array as the bytes arrive,
+  and TLS encrypt 128 KiB per call. Calls of 400 KB took 1.52 to 3.32 ms of CPU time per MB on both ends, 1.38 to 2.87 with the first change, and 1.43 to 2.91 with both, in eight simultaneous samples whose means fell by 9 and 12%.
+  That would be 0.2 CPU-seconds of a node's merge. **Not kept:** a slow node would hold the partial frames of all its 399 peers on its heap.
 
 ## What stands in the way
 
