@@ -39,8 +39,8 @@ Power loss and clock skew were tested only [at 400 nodes](four-hundred-busy-node
 | Reads | A cut of an ended version can get a spurious 40001. `split_table` takes two of the 1,024 states, and is refused only after 60 s of retries |
 | Memory | From reading, a follower's prepared parts can exceed their share. One of 36 filtered sorts failed with 53200 on 256 MiB |
 | SQL | A variance above 10^20 fails. `json_build_object` prints 18 fraction digits, `-2147483648` is a bigint, and `substr(x, NULL, -1)` fails |
-| Files | A list of Polars Int128 loads as hexadecimal. `c.csv` applies after `c-1.csv`, and `2027-1-9T930` after `T1030` |
-| Purges | Values may remain in the votes of a promoted shard that missed the purge of another shard's row |
-| Loads | `finalize` during a load or an undo. Under `merge`, an undo kept a spread value in 1 of 400 groups. The weights of `trust` are not in the lead of a vote that an undo computes |
+| Files | Fixed since: [a list of Polars Int128](../bugs/parquet-period-and-int128.md), and [the order](../bugs/change-files-apply-out-of-order.md) of `c.csv` and `c-1.csv`, and of `T930` and `T1030` |
+| Purges | Confirmed: values [remain in the votes](../bugs/recovery-open-cases.md) of a promoted shard that missed the purge of another shard's row |
+| Loads | `finalize` during a load or an undo. Fixed since: an undo [kept a spread value](../bugs/load-undo-keeps-effects-of-chained-rules.md) under `merge` or `trust` |
 | Recovery | One truncated download fails `backups --verify`, with exit code 3. `backups` hides the intact backups of a mirror that never deletes, if a later manifest does not keep them. With two of four nodes upgraded, a pass waited for over 220 s |
 | Tests | `bench engine pass` fails with "setting default changed the result", also in 0.3.0 |
