@@ -6,6 +6,6 @@
 
 **Cause.** A missing value wins with its record, so that a move can drop a unit. Nothing asked whether the column is optional. A changed city never refuted a zip, because a feed may rename a city.
 
-**Fix.** A missing value wins only in a column in which at least 2% of the cells are missing. A changed dependent refutes a key if as many rows of the entity have just got another one.
+**Fix.** A missing value wins only in a column in which at least 2% of the cells are missing. A second sample had an email that `N/A` replaced, so the column must also be no identifier. A changed dependent refutes a key if as many rows of the entity have just got another one.
 
-**Tests.** `SelectedValueTest.missingSurnameDoesNotWinWithANewEmail` and `wrongZipInTheNewestRowOfAMoveLoses`.
+**Tests.** `SelectedValueTest.missingSurnameDoesNotWinWithANewEmail`, `missingEmailDoesNotWinWithANewSurname` and `wrongZipInTheNewestRowOfAMoveLoses`.

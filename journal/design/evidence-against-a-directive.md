@@ -26,4 +26,5 @@ The earlier condition also rejected every word that replaced an accepted one, un
 | Unusual characters by position refute a code | It caught the year `9953` and new area codes, but reverted `v2.3.2`, `AK-1235`, `10.1.23.3`, `$$$$` and next year's date | Removed |
 | An evident typo does not retract a pass's copies | It reverted the correction of `Mian` to `Main` | Removed |
 | Any second value with under 5% of the rows relates two entities | Strangers with one first name or zip exchanged an email, in 2 of 8 seeds of the invariant test | The bound falls with the number of dependents |
+| Any changed street confirms a new zip | A new unit beside a stranger's zip moved a household to another state | A new unit or house number confirms nothing |
 | Keep a move's zip only in the search | The shortcut that restores a reloaded key bypassed it | It asks too |

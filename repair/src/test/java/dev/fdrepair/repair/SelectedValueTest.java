@@ -10,6 +10,7 @@ import com.google.common.base.Splitter;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Decision;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -677,6 +678,63 @@ class SelectedValueTest {
     table.runPass();
 
     assertThat(table.getCell(1200, "code")).isEqualTo(revision);
+  }
+
+  @Test
+  void newUnitConfirmsNoWrongZip() {
+    createTable(LATEST);
+    customers.addRows(30, with(drawOldCustomer(), "zip", "80110", "city", "Oldham"));
+    customers.addRows(30, with(drawOldCustomer(), "zip", "93527", "city", "Newport"));
+    Map<String, String> record = with(drawOldCustomer(), "street", "12 Harbor Rd");
+    List<Integer> rows = customers.addRows(3, record);
+    int moverRow = customers.addRows(2, drawOldCustomer()).getFirst();
+    customers.table.runPass();
+    // A move with its city shows that the feeds maintain the cities.
+    customers.writeCells(
+        CellOrigin.LOAD, moverRow, "zip", "93527", "city", "Newport", "day", NEWEST_DAY);
+    record = with(record, "street", "12 Harbor Rd Apt 20");
+    writeRecord(rows.getLast(), with(record, "zip", "80110"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void missingEmailDoesNotWinWithANewSurname() {
+    createTable("prefer latest day for last, email");
+    IntStream.range(0, 60)
+        .forEach(_ -> customers.addRows(2, with(drawOldCustomer(), "email", NULL)));
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = addRowsWithNewest(3, record, true, "last", "Winthrop");
+    customers.writeCells(CellOrigin.LOAD, rows.getLast(), "email", "N/A");
+
+    customers.table.runPass();
+
+    assertRecord(rows, with(record, "last", "Winthrop"));
+  }
+
+  @Test
+  void wrongStreetInOneRowRevertsNoNewPhone() {
+    createTable(LATEST);
+    customers.table.setRules(
+        "customer -> first, last, birth, email, phone", "phone -> street, zip", LATEST);
+    Map<List<Integer>, Map<String, String>> recordsByRows = new LinkedHashMap<>();
+    for (int index = 0; index < 100; index++) {
+      Map<String, String> record = drawOldCustomer();
+      recordsByRows.put(
+          customers.addRows(5, record), with(record, "phone", "617-555-" + (1000 + 79 * index)));
+    }
+    customers.table.runPass();
+    recordsByRows.forEach((rows, record) -> {
+      rows.subList(0, 4).forEach(row -> writeRecord(row, record));
+      customers.writeCells(
+          CellOrigin.LOAD, rows.getFirst(), "street", customers.drawStreet(), "day", "2026-12-01");
+    });
+
+    customers.table.runPass();
+
+    recordsByRows.forEach(this::assertRecord);
   }
 
   private void createTable(String directive) {

@@ -295,6 +295,17 @@ class WrongRepairTest {
   }
 
   @Test
+  void tieGoesToARareSurnameThatTheEmailSpellsOut() {
+    CustomerTable customers = createTable("", "");
+    Map<String, String> record =
+        with(customers.drawCustomer(), "last", "Whitby", "email", "gary.whitby9@example.com");
+    int row = customers.addRows(1, record).getFirst();
+    customers.addRows(1, with(record, "last", "Harson"));
+
+    assertThat(repairCell(customers, row, "last")).isEqualTo("Whitby");
+  }
+
+  @Test
   void repeatedEditOfARareZipIsKept() {
     CustomerTable customers = createTable("", "");
     Map<String, String> record = customers.drawCustomer();

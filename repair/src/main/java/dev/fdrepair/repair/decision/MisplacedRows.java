@@ -13,6 +13,7 @@ import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -188,12 +189,20 @@ final class MisplacedRows {
             && Arrays.equals(rules.getDeterminantsOf(key), rules.getDeterminantsOf(column))
             && !SharedValues.mayBeExclusive(errors.getValueModel(key), errors.getValueModel(column))
             && hasUnrelatedChange(row, determinant, key)
-            && hasUnrelatedChange(row, determinant, column)) {
+            && hasUnrelatedChange(row, determinant, column)
+            && !isRevised(row, column)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /** A new unit or house number is no reason for another zip. */
+  private static boolean isRevised(ViolatingRow row, int column) {
+    Value value = row.getValue(column);
+    Value previous = row.getTimeline().findPreviousValue(column);
+    return value != null && previous != null && ValueSimilarity.isRevision(value, previous);
   }
 
   /** An inserted row changes the values of its entity if a directive selects its own. */
@@ -244,11 +253,23 @@ final class MisplacedRows {
                   || hasOtherUpstreamKey(row, key, violation)
                   || (rules.prefersLatest(column)
                       && group.countRows(column, row.getValue(column)) == 1))
-          && findUnrelatedValue(rules, group, column, row.getValue(column)) != null) {
+          && findUnrelatedValue(rules, group, column, row.getValue(column)) != null
+          && !hasKeyInOtherRows(row, key, violation)) {
         return key;
       }
     }
     return RuleIndex.NONE;
+  }
+
+  /** Whether rows of the row's entity have its new key, but not its value in {@code violation}. */
+  private static boolean hasKeyInOtherRows(ViolatingRow row, int key, Violation violation) {
+    int column = violation.getColumn();
+    long ownRowCount = Math.max(1, violation.getGroup().countRows(column, row.getValue(column)));
+    return Iterables.any(
+        row.getViolations(),
+        upstream ->
+            upstream.getColumn() == key
+                && upstream.getGroup().countRows(key, row.getValue(key)) > ownRowCount);
   }
 
   /**

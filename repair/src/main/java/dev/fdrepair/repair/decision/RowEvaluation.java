@@ -19,6 +19,7 @@ import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
@@ -58,6 +59,9 @@ final class RowEvaluation {
 
   /** The lead of a value that must lose, which is less than that of any row that may win. */
   private static final double REJECTED_LEAD = -100 * DirectiveTerm.DIRECTIVE_COST;
+
+  /** Fewer cells do not show whether a column is optional. */
+  private static final int MIN_GAP_SAMPLE_SIZE = 200;
 
   private final RuleIndex rules;
   private final MisplacedRows misplacedRows;
@@ -216,24 +220,30 @@ final class RowEvaluation {
       }
     }
     // A missing value has a time only as part of a record that wins another column, and only in a
-    // column that many records lack, such as the unit of an address.
+    // column that many records lack and share, such as the unit of an address.
     for (Violation violation : row.getViolations()) {
       int column = violation.getColumn();
       Value value = rules.prefersLatest(column) ? row.getValue(column) : null;
       if (rules.prefersLatest(column)
           && NullMarkers.isAbsent(rules.getTable(), column, value)
           && row.getTimeline().getEditTime(column) == 0
-          && (row.hasRejectedCell() || isRareNewestGap(violation, value))) {
+          && (row.hasRejectedCell() || isUnexplainedGap(violation, value))) {
         row.rejectCell(column);
       }
     }
   }
 
-  private boolean isRareNewestGap(Violation violation, @Nullable Value value) {
+  private boolean isUnexplainedGap(Violation violation, @Nullable Value value) {
     Violation.Side own = violation.findSide(value);
-    return own != null
-        && own.support().time() != Recency.NONE
-        && costs.getErrorModel().getValueModel(violation.getColumn()).isRareGap(value);
+    if (own == null || own.support().time() == Recency.NONE) {
+      return false;
+    }
+    ErrorModel errors = costs.getErrorModel();
+    ValueModel values = errors.getValueModel(violation.getColumn());
+    int key = rules.getKeyColumns(violation.getGroup().getDeterminant())[0];
+    return values.getSampledCellCount() >= MIN_GAP_SAMPLE_SIZE
+        && (values.isRareGap(value)
+            || SharedValues.mayBeExclusive(values, errors.getValueModel(key)));
   }
 
   ViolatingRow getRow() {
