@@ -70,8 +70,9 @@ public interface Exchange {
 
   /**
    * Runs {@code step}. While that waits in a round, the worker's task may call {@code idleWork},
-   * which does a few milliseconds of local work and returns false if none is left. The number of
-   * those calls depends on timing, so it must not change a message of a later round.
+   * which does a few milliseconds of local work and returns false if none is left for this round.
+   * The work of an enclosing call follows. The number of those calls depends on timing, so it must
+   * not change a message of a later round.
    */
   default void runWithIdleWork(Runnable step, BooleanSupplier idleWork) {
     step.run();

@@ -1,27 +1,30 @@
 package dev.fdrepair.core.exchange;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Exchange#runWithIdleWork}. The worker's task owns an instance. */
 public final class IdleWork {
-  private @Nullable BooleanSupplier work;
+  /** The work of each running step, the innermost first. */
+  private final Deque<BooleanSupplier> works = new ArrayDeque<>();
 
   public void runStep(Runnable step, BooleanSupplier idleWork) {
-    work = idleWork;
+    works.push(idleWork);
     try {
       step.run();
     } finally {
-      work = null;
+      works.pop();
     }
   }
 
   /** Works until {@code round} has ended or no work is left. */
   public void workUntil(Future<?> round) {
-    while (work != null && !round.isDone()) {
-      if (!work.getAsBoolean()) {
-        work = null;
+    for (BooleanSupplier work : works) {
+      boolean hasWork = true;
+      while (hasWork && !round.isDone()) {
+        hasWork = work.getAsBoolean();
       }
     }
   }

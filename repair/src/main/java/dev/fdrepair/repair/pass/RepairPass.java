@@ -17,7 +17,6 @@ import dev.fdrepair.repair.check.RewriteLimit;
 import dev.fdrepair.repair.check.UnlistedMarkers;
 import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
-import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.count.aggregate.CountPlanner;
@@ -27,6 +26,7 @@ import dev.fdrepair.repair.decision.DecisionEngine;
 import dev.fdrepair.repair.decision.statistics.ValueDomains;
 import dev.fdrepair.repair.recency.TimestampCheck;
 import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.ChangeLogReader;
 import dev.fdrepair.repair.table.PatchRewrites;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -55,6 +55,21 @@ public final class RepairPass {
     /** May run rounds. */
     void acceptResult(RepairResult result);
 
+    /**
+     * Is called while the worker waits in a round of the repair. Does a few milliseconds of the
+     * work that the {@code changes} so far would cause later, or returns false.
+     */
+    default boolean tryPrepareChanges(ChangeLogReader changes) {
+      return false;
+    }
+
+    /**
+     * Like {@link #tryPrepareChanges}, for the work of {@link #finishReads} on the reads so far.
+     */
+    default boolean tryVerifyReads() {
+      return false;
+    }
+
     /** Follows once this worker reads neither its table nor its index any more. */
     default void finishReads() {}
   }
@@ -63,7 +78,7 @@ public final class RepairPass {
   private final RepairOptions options;
   private final WorkingTable table;
   private final CountPlanner planner;
-  private final GroupCounter counter;
+  private final DistributedGroupCounter counter;
   private final Exchange exchange;
 
   private RepairPass(
@@ -156,7 +171,11 @@ public final class RepairPass {
         latestColumns.isEmpty() || options.maxRewriteShare() >= 1
             ? List.of()
             : new UnlistedMarkers(table, counter, exchange).findBreach(latestColumns, violations);
-    DecisionEngine.Result result = repairViolations(violations);
+    var repairResult = new AtomicReference<DecisionEngine.Result>();
+    exchange.runWithIdleWork(
+        () -> repairResult.set(repairViolations(violations)),
+        () -> tryPrepareStage(resultListener));
+    DecisionEngine.Result result = Objects.requireNonNull(repairResult.get());
     context.phaseListener().accept(Phase.STAGE);
     var collectedResult = new AtomicReference<RepairResult>();
     counter.recheckTable(
@@ -171,6 +190,20 @@ public final class RepairPass {
         },
         resultListener::finishReads);
     return Objects.requireNonNull(collectedResult.get());
+  }
+
+  /**
+   * Does a step of the stage or the recheck in advance. Most rewrites precede the votes, in whose
+   * rounds even the slowest worker mostly waits.
+   */
+  private boolean tryPrepareStage(ResultListener resultListener) {
+    if (!counter.hasCountedRewrites()) {
+      return false;
+    }
+    exchange.throwIfCancelled();
+    return resultListener.tryPrepareChanges(table.createChangeReader())
+        || counter.tryPrepareRecheck()
+        || resultListener.tryVerifyReads();
   }
 
   private RepairResult collectResult(

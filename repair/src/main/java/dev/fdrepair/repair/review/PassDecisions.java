@@ -125,11 +125,16 @@ public final class PassDecisions {
    */
   public List<Rewrite> listPatchRewrites(int batch) {
     return rewrites.listRewrites(
-        batch,
-        index ->
-            Decision.fromId(
-                rewrites.getDecision(index).id(),
-                Float.intBitsToFloat((int) confidences.get(index))));
+        batch, index -> Decision.fromId(rewrites.getDecision(index).id(), getConfidence(index)));
+  }
+
+  public PatchRewrites getRewrites() {
+    return rewrites;
+  }
+
+  /** Returns the confidence of the whole decision of the rewrite with {@code index}. */
+  public float getConfidence(int index) {
+    return Float.intBitsToFloat((int) confidences.get(index));
   }
 
   private void addCells() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class PatchRewrites {
   private final Snapshot snapshot;
   private final ChangeLog log;
+  private final ChangeLogReader changeReader;
 
   /** For each rewrite, its change above one bit that says whether it overrules an edit. */
   private final SpillableLongList changes;
@@ -51,6 +52,7 @@ public final class PatchRewrites {
   private PatchRewrites(Snapshot snapshot, ChangeLog log) {
     this.snapshot = snapshot;
     this.log = log;
+    changeReader = new ChangeLogReader(snapshot, log);
     changes = new SpillableLongList(log.getPool());
     firstIndexes = new int[snapshot.getBatchCount() + 1];
   }
@@ -118,26 +120,17 @@ public final class PatchRewrites {
     int firstRow = snapshot.getFirstRow(batch);
     return Lists.transform(
         ContiguousSet.closedOpen(firstIndexes[batch], firstIndexes[batch + 1]).asList(),
-        index -> decodeRewrite(index, firstRow, decisions.apply(index)));
+        index ->
+            changeReader.decodeRewrite(
+                getChange(index), firstRow, decisions.apply(index), overrulesEdit(index)));
   }
 
-  private Rewrite decodeRewrite(int index, int firstRow, Decision decision) {
-    int change = getChange(index);
-    RewriteCause cause = log.getCauses().decodeCause(log.getCauseIndex(change), decision);
-    return new Rewrite(
-        log.getRow(change) - firstRow,
-        log.getColumn(change),
-        log.getValue(change),
-        cause.classId(),
-        cause.ruleIndex(),
-        cause.reason(),
-        cause.explanation(),
-        cause.spreadEditTime(),
-        decision,
-        overrulesEdit(index));
+  public ChangeLogReader getChangeReader() {
+    return changeReader;
   }
 
-  private int getChange(int index) {
+  /** Returns the number that a rewrite has in the {@link #getChangeReader change log}. */
+  public int getChange(int index) {
     return (int) (changes.get(index) >>> 1);
   }
 

@@ -264,6 +264,10 @@ public final class WorkingTable {
     return PatchRewrites.collectRewrites(snapshot, changeLog);
   }
 
+  public ChangeLogReader createChangeReader() {
+    return new ChangeLogReader(snapshot, changeLog);
+  }
+
   /** Returns the patch as one list per batch, each ordered by row and column. */
   public List<List<Rewrite>> getRewrites() {
     return collectRewrites().listByBatch();

@@ -5,18 +5,19 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableStringList;
+import dev.fdrepair.repair.table.PatchRewrites;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.patch.PatchEncoder;
 import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.proto.EncodedSegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +50,43 @@ public final class PatchContent {
     segments = new SpillableStringList(pool);
   }
 
-  /**
-   * Encodes the rewrites that {@code rewritesByBatch} returns for each index of {@code batches}.
-   */
-  public void addRewrites(List<RowBatch> batches, IntFunction<List<Rewrite>> rewritesByBatch) {
-    listEncodingTasks(batches, rewritesByBatch).forEach(Runnable::run);
+  /** The rewrites of the batches of one shard. */
+  @FunctionalInterface
+  public interface RewriteSource {
+    List<Rewrite> listRewrites(int batchIndex);
+
+    /** Returns the prepared row of an element of {@link #listRewrites}, or null. */
+    default @Nullable PreparedRow findPreparedRow(int batchIndex, int rewriteIndex) {
+      return null;
+    }
+  }
+
+  /** The arguments of {@link PatchEncoder#addEncodedRow}. */
+  public record PreparedRow(ByteBuffer row, float confidence) {}
+
+  /** Returns the rewrites of a worker's batches from {@code firstBatch} on. */
+  public static RewriteSource createSource(
+      PassDecisions decisions, int firstBatch, @Nullable PreparedRows preparedRows) {
+    return new RewriteSource() {
+      @Override
+      public List<Rewrite> listRewrites(int batchIndex) {
+        return decisions.listPatchRewrites(firstBatch + batchIndex);
+      }
+
+      @Override
+      public @Nullable PreparedRow findPreparedRow(int batchIndex, int rewriteIndex) {
+        PatchRewrites rewrites = decisions.getRewrites();
+        int index = rewrites.getFirstIndex(firstBatch + batchIndex) + rewriteIndex;
+        ByteBuffer row =
+            preparedRows == null ? null : preparedRows.findRow(rewrites.getChange(index));
+        return row == null ? null : new PreparedRow(row, decisions.getConfidence(index));
+      }
+    };
+  }
+
+  /** Encodes the rewrites that {@code source} has for each index of {@code batches}. */
+  public void addRewrites(List<RowBatch> batches, RewriteSource source) {
+    listEncodingTasks(batches, source).forEach(Runnable::run);
     collectSegments();
   }
 
@@ -61,11 +94,10 @@ public final class PatchContent {
    * Divides {@link #addRewrites} into tasks that may run concurrently, and must be followed by
    * {@link #collectSegments}.
    */
-  List<Runnable> listEncodingTasks(
-      List<RowBatch> batches, IntFunction<List<Rewrite>> rewritesByBatch) {
+  List<Runnable> listEncodingTasks(List<RowBatch> batches, RewriteSource source) {
     int[] counts =
         IntStream.range(0, batches.size())
-            .map(index -> rewritesByBatch.apply(index).size())
+            .map(index -> source.listRewrites(index).size())
             .toArray();
     int minTaskSize = Math.max(MIN_REWRITES_PER_TASK, IntStream.of(counts).sum() / MAX_TASK_COUNT);
     List<Runnable> tasks = new ArrayList<>();
@@ -74,13 +106,12 @@ public final class PatchContent {
       for (int count = 0; end < counts.length && count < minTaskSize; end++) {
         count += counts[end];
       }
-      List<RowBatch> taskBatches = batches.subList(start, end);
+      List<RowBatch> firstBatches = batches.subList(0, end);
       var output = tasks.isEmpty() ? segments : new SpillableStringList(pool);
       if (!tasks.isEmpty()) {
         laterSegments.add(output);
       }
-      tasks.add(
-          () -> encodeRewrites(taskBatches, index -> rewritesByBatch.apply(start + index), output));
+      tasks.add(() -> encodeRewrites(firstBatches, start, source, output));
     }
     return tasks;
   }
@@ -96,41 +127,54 @@ public final class PatchContent {
     laterSegments.clear();
   }
 
+  /** Encodes {@code batches} from the index {@code start} on. */
   private void encodeRewrites(
-      List<RowBatch> batches,
-      IntFunction<List<Rewrite>> rewritesByBatch,
-      SpillableStringList output) {
+      List<RowBatch> batches, int start, RewriteSource source, SpillableStringList output) {
     var encoder =
         new PatchEncoder(files, segment -> output.addString(ByteSlice.of(segment.toByteArray())));
-    for (int index = 0; index < batches.size(); index++) {
-      List<Rewrite> batchRewrites = rewritesByBatch.apply(index);
-      var growthCheck =
-          new RowGrowthCheck(
-              files.getSchema(), batches.get(index), files.getMemory().getHeapBytes());
-      Iterator<Rewrite> rewrites = batchRewrites.iterator();
-      while (rewrites.hasNext()) {
-        List<Rewrite> chunk = readChunk(rewrites);
-        chunk.forEach(growthCheck::recordRewrite);
-        encoder.addRewrites(batches.get(index), chunk);
-      }
-      growthCheck.checkRows(batchRewrites);
+    for (int batchIndex = start; batchIndex < batches.size(); batchIndex++) {
+      encodeBatch(batches.get(batchIndex), batchIndex, source, encoder);
     }
     encoder.flush();
   }
 
-  private static List<Rewrite> readChunk(Iterator<Rewrite> rewrites) {
+  private void encodeBatch(
+      RowBatch batch, int batchIndex, RewriteSource source, PatchEncoder encoder) {
+    List<Rewrite> rewrites = source.listRewrites(batchIndex);
+    var growthCheck =
+        new RowGrowthCheck(files.getSchema(), batch, files.getMemory().getHeapBytes());
     List<Rewrite> chunk = new ArrayList<>();
     long valueBytes = 0;
-    while (rewrites.hasNext()
-        && chunk.size() < REWRITES_PER_CHUNK
-        && valueBytes < VALUE_BYTES_PER_CHUNK) {
-      chunk.add(rewrites.next());
-      valueBytes += getLength(chunk.getLast().newValue());
-      for (ValueCount count : chunk.getLast().explanation().topValues()) {
-        valueBytes += getLength(count.value());
+    for (int index = 0; index < rewrites.size(); index++) {
+      PreparedRow prepared = source.findPreparedRow(batchIndex, index);
+      if (prepared == null) {
+        chunk.add(rewrites.get(index));
+        growthCheck.recordRewrite(chunk.getLast());
+        valueBytes += countValueBytes(chunk.getLast());
+      }
+      boolean isLast = prepared != null || index == rewrites.size() - 1;
+      if (!chunk.isEmpty()
+          && (isLast
+              || chunk.size() == REWRITES_PER_CHUNK
+              || valueBytes >= VALUE_BYTES_PER_CHUNK)) {
+        encoder.addRewrites(batch, chunk);
+        chunk.clear();
+        valueBytes = 0;
+      }
+      if (prepared != null) {
+        encoder.addEncodedRow(prepared.row(), prepared.confidence());
       }
     }
-    return chunk;
+    growthCheck.checkRows(rewrites);
+  }
+
+  /** Returns the size of the new value and of the values in the explanation. */
+  static long countValueBytes(Rewrite rewrite) {
+    long byteCount = getLength(rewrite.newValue());
+    for (ValueCount count : rewrite.explanation().topValues()) {
+      byteCount += getLength(count.value());
+    }
+    return byteCount;
   }
 
   private static int getLength(@Nullable Value value) {

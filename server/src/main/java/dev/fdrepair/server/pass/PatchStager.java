@@ -16,6 +16,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.table.ChangeLogReader;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -31,11 +32,13 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a worker's patches and stages them. If a shard has elected another leader during the pass,
@@ -79,9 +82,36 @@ public final class PatchStager {
     private PassStatistics.Builder statistics = PassStatistics.newBuilder();
     private CompletableFuture<?> replication = CompletableFuture.allOf();
 
+    private @Nullable PreparedRows preparedRows;
+    private @Nullable Iterator<Runnable> verificationSteps;
+
     private Staging(RepairParameters parameters, LocalSnapshots.WorkerInput input) {
       this.parameters = parameters;
       this.input = input;
+    }
+
+    @Override
+    public boolean tryPrepareChanges(ChangeLogReader changes) {
+      if (preparedRows == null && changes.getChangeCount() > 0) {
+        preparedRows = new PreparedRows(openFiles(input, input.parts().getFirst()), changes);
+      }
+      return preparedRows != null && preparedRows.tryPrepareRows();
+    }
+
+    @Override
+    public boolean tryVerifyReads() {
+      if (verificationSteps == null) {
+        verificationSteps =
+            input.parts().stream()
+                .flatMap(part -> part.snapshot().listVerificationSteps().stream())
+                .toList()
+                .iterator();
+      }
+      if (!verificationSteps.hasNext()) {
+        return false;
+      }
+      verificationSteps.next().run();
+      return true;
     }
 
     /**
@@ -111,7 +141,9 @@ public final class PatchStager {
               && ClusterVersion.toRunnable(parameters.getInput().getClusterVersion())
                   .stagesEmptyPatchesInPrepare();
       if ((passesGuards && !isLeftToPrepare) || parameters.getOptions().getDryRun()) {
-        replication = stagePatches(input, parameters.getOperation(), result, decisions, records);
+        replication =
+            stagePatches(
+                input, parameters.getOperation(), result, decisions, records, preparedRows);
       }
       statistics = counts.describeResult(context, result);
     }
@@ -143,7 +175,8 @@ public final class PatchStager {
       OperationAttempt operation,
       RepairResult result,
       PassDecisions decisions,
-      DecisionRecords records) {
+      DecisionRecords records,
+      @Nullable PreparedRows preparedRows) {
     SlabPool pool = result.rewrites().getPool();
     Map<Integer, PatchContent> contentsByShard = new HashMap<>();
     List<Runnable> tasks = new ArrayList<>(List.of(records::sortDecisions));
@@ -152,10 +185,9 @@ public final class PatchStager {
       var content = new PatchContent(openFiles(input, part), pool);
       contentsByShard.put(part.shardNumber(), content);
       List<RowBatch> batches = part.snapshot().getBatches();
-      int firstBatch = batchCount;
       tasks.addAll(
           content.listEncodingTasks(
-              batches, index -> decisions.listPatchRewrites(firstBatch + index)));
+              batches, PatchContent.createSource(decisions, batchCount, preparedRows)));
       batchCount += batches.size();
     }
     long heapBytes = environment.memory().getHeapBytes();

@@ -13,6 +13,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.pass.RepairPass;
+import dev.fdrepair.repair.table.ChangeLogReader;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.PartSurvey;
@@ -217,6 +218,16 @@ public final class RepairWorker {
     var listener =
         new RepairPass.ResultListener() {
           boolean needsVerification = true;
+
+          @Override
+          public boolean tryPrepareChanges(ChangeLogReader changes) {
+            return staging.tryPrepareChanges(changes);
+          }
+
+          @Override
+          public boolean tryVerifyReads() {
+            return staging.tryVerifyReads();
+          }
 
           @Override
           public void acceptResult(RepairResult result) {

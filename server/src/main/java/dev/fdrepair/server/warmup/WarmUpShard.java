@@ -20,6 +20,7 @@ import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.VerifiedContent;
 import dev.fdrepair.server.pass.DecisionRecords;
 import dev.fdrepair.server.pass.PatchContent;
+import dev.fdrepair.server.pass.PreparedRows;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * as in a pass over a shard. One task owns it.
  */
 final class WarmUpShard implements AutoCloseable {
+  private static final int PREPARATION_STEP_COUNT = 4;
   private static final int ROWS_PER_SEGMENT = 40_000;
   private static final int SAMPLE_SIZE = 512;
   private static final long MILLIS_PER_WRITE = 5000;
@@ -206,7 +208,12 @@ final class WarmUpShard implements AutoCloseable {
             records::addDecision);
     records.sortDecisions();
     var content = new PatchContent(store.getFiles(), pool);
-    content.addRewrites(context.batches(), decisions::listPatchRewrites);
+    // A real patch has both prepared and other rewrites.
+    var preparedRows = new PreparedRows(store.getFiles(), result.rewrites().getChangeReader());
+    for (int step = 0; step < PREPARATION_STEP_COUNT; step++) {
+      var _ = preparedRows.tryPrepareRows();
+    }
+    content.addRewrites(context.batches(), PatchContent.createSource(decisions, 0, preparedRows));
     patchFileName = content.writeFile(records);
   }
 

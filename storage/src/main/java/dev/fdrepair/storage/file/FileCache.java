@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.file;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Disk;
@@ -104,6 +105,11 @@ public final class FileCache {
   public void verifySharedReads(Scheduler scheduler) {
     List<Entry> entries = listEntries();
     scheduler.runInParallel(entries.size(), index -> entries.get(index).verifySharedReads());
+  }
+
+  /** Returns {@link #verifySharedReads()} as one step for each file. */
+  public List<Runnable> listVerificationSteps() {
+    return Lists.transform(listEntries(), entry -> entry::verifySharedReads);
   }
 
   private synchronized List<Entry> listEntries() {

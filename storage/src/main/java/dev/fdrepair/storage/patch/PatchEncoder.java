@@ -12,6 +12,7 @@ import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.proto.EncodedSegment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -47,38 +48,62 @@ public final class PatchEncoder {
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
     Rewrite[] sorted = rewrites.toArray(Rewrite[]::new);
     Arrays.sort(sorted, CELL_ORDER);
+    readRewrites(batch, sorted, this::addRewrite);
+  }
+
+  /**
+   * Passes the row of each of some {@code rewrites} of {@code batch} to {@code rowConsumer}, in
+   * their order, and adds none of them.
+   */
+  public void encodeRows(RowBatch batch, List<Rewrite> rewrites, Consumer<byte[]> rowConsumer) {
+    readRewrites(
+        batch,
+        rewrites.toArray(Rewrite[]::new),
+        rewrite -> rowConsumer.accept(format.encodeRow(rewrite)));
+  }
+
+  /**
+   * Adds a {@code row} of {@link #encodeRows}, with the {@code confidence} of its decision. The
+   * rewrites of one key must be added consecutively.
+   */
+  public void addEncodedRow(ByteBuffer row, float confidence) {
+    format.writeEncodedRow(row, confidence, builder);
+    flushIfFull();
+  }
+
+  private void readRewrites(RowBatch batch, Rewrite[] rewrites, Consumer<CellRewrite> consumer) {
     long[] maxBytesByColumn = new long[schema.getColumnCount()];
     long maxKeyBytes =
         schema.keyColumns().stream()
             .mapToLong(column -> batch.getColumn(column).getMaxCellBytes())
             .sum();
     int end = 0;
-    for (int start = 0; start < sorted.length; start = end) {
-      for (long maxBytes = 0; end < sorted.length && maxBytes < MAX_READ_BYTES; end++) {
-        int column = sorted[end].column();
+    for (int start = 0; start < rewrites.length; start = end) {
+      for (long maxBytes = 0; end < rewrites.length && maxBytes < MAX_READ_BYTES; end++) {
+        int column = rewrites[end].column();
         if (maxBytesByColumn[column] == 0) {
           maxBytesByColumn[column] = maxKeyBytes + batch.getColumn(column).getMaxCellBytes();
         }
         maxBytes += maxBytesByColumn[column];
       }
-      addSortedRewrites(batch, Arrays.copyOfRange(sorted, start, end));
+      readCells(batch, Arrays.copyOfRange(rewrites, start, end), consumer);
     }
   }
 
-  private void addSortedRewrites(RowBatch batch, Rewrite[] sorted) {
+  private void readCells(RowBatch batch, Rewrite[] rewrites, Consumer<CellRewrite> consumer) {
     // Each rewrite needs its key and then its old value.
     int keyLength = schema.keyColumns().size();
-    int[] rows = new int[sorted.length * (keyLength + 1)];
+    int[] rows = new int[rewrites.length * (keyLength + 1)];
     int[] columns = new int[rows.length];
-    for (int i = 0, cell = 0; i < sorted.length; i++) {
+    for (int i = 0, cell = 0; i < rewrites.length; i++) {
       for (int field = 0; field <= keyLength; field++, cell++) {
-        rows[cell] = sorted[i].row();
-        columns[cell] = field < keyLength ? schema.keyColumns().get(field) : sorted[i].column();
+        rows[cell] = rewrites[i].row();
+        columns[cell] = field < keyLength ? schema.keyColumns().get(field) : rewrites[i].column();
       }
     }
     List<@Nullable Value> cells = Arrays.asList(batch.getValues(rows, columns));
-    for (int i = 0; i < sorted.length; i++) {
-      Rewrite rewrite = sorted[i];
+    for (int i = 0; i < rewrites.length; i++) {
+      Rewrite rewrite = rewrites[i];
       checkArgument(
           !schema.isKeyColumn(rewrite.column()), "rewrite of key column %s", rewrite.column());
       checkArgument(
@@ -88,7 +113,7 @@ public final class PatchEncoder {
       for (int field = 0; field < keyLength; field++) {
         key[field] = requireNonNull(cells.get(firstCell + field));
       }
-      addRewrite(
+      consumer.accept(
           new CellRewrite(
               Arrays.asList(key),
               rewrite.column(),
@@ -108,6 +133,10 @@ public final class PatchEncoder {
   /** Adds one rewrite. The rewrites of one key must be added consecutively. */
   void addRewrite(CellRewrite rewrite) {
     format.writeRewrite(rewrite, builder);
+    flushIfFull();
+  }
+
+  private void flushIfFull() {
     if (builder.isFull()) {
       flush();
     }

@@ -16,6 +16,7 @@ import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class PatchFormat {
   static final int CAUSE_COLUMN = 3;
   static final int VOTES_COLUMN = 4;
   private static final int FIRST_KEY_COLUMN = 5;
+  private static final int NULL_LENGTH = -1;
   static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
   private record Cause(
@@ -95,6 +97,48 @@ public final class PatchFormat {
   }
 
   void writeRewrite(CellRewrite rewrite, SegmentBuilder builder) {
+    @Nullable Value[] cells = encodeCells(rewrite);
+    for (int column = 0; column < cells.length; column++) {
+      builder.getColumn(column).addValue(cells[column]);
+    }
+  }
+
+  /** Returns each cell of the row after its length, for {@link #writeEncodedRow}. */
+  byte[] encodeRow(CellRewrite rewrite) {
+    @Nullable Value[] cells = encodeCells(rewrite);
+    int byteCount = 0;
+    for (Value cell : cells) {
+      byteCount += Integer.BYTES + (cell == null ? 0 : cell.getLength());
+    }
+    ByteBuffer row = ByteBuffer.allocate(byteCount);
+    for (Value cell : cells) {
+      if (cell == null) {
+        row.putInt(NULL_LENGTH);
+      } else {
+        row.putInt(cell.getLength()).put(cell.getBytes());
+      }
+    }
+    return row.array();
+  }
+
+  /** Writes a result of {@link #encodeRow}, with {@code confidence} in place of its own. */
+  void writeEncodedRow(ByteBuffer row, float confidence, SegmentBuilder builder) {
+    for (int column = 0; row.hasRemaining(); column++) {
+      int length = row.getInt();
+      if (length == NULL_LENGTH) {
+        builder.getColumn(column).addNull();
+      } else if (column == IDS_COLUMN) {
+        row.get(idsCell.array(), 0, length);
+        idsCell.putFloat(Ids.CONFIDENCE_OFFSET, confidence);
+        builder.getColumn(column).addBytes(idsCell.array(), 0, length);
+      } else {
+        builder.getColumn(column).addBytes(row.array(), row.arrayOffset() + row.position(), length);
+        row.position(row.position() + length);
+      }
+    }
+  }
+
+  private @Nullable Value[] encodeCells(CellRewrite rewrite) {
     var cause =
         new Cause(
             rewrite.column(),
@@ -104,8 +148,9 @@ public final class PatchFormat {
             rewrite.explanation().decision(),
             rewrite.explanation().ruleIndexes(),
             rewrite.exception() == null ? null : rewrite.exception().determinantColumns());
-    builder.getColumn(OLD_VALUE_COLUMN).addValue(rewrite.oldValue());
-    builder.getColumn(NEW_VALUE_COLUMN).addValue(rewrite.newValue());
+    var cells = new @Nullable Value[FIRST_KEY_COLUMN + rewrite.key().size()];
+    cells[OLD_VALUE_COLUMN] = rewrite.oldValue();
+    cells[NEW_VALUE_COLUMN] = rewrite.newValue();
     idsCell
         .clear()
         .putLong(rewrite.classId())
@@ -114,14 +159,13 @@ public final class PatchFormat {
     if (rewrite.spreadEditTime() != 0) {
       idsCell.putLong(rewrite.spreadEditTime());
     }
-    builder.getColumn(IDS_COLUMN).addBytes(idsCell.array(), 0, idsCell.position());
-    builder
-        .getColumn(CAUSE_COLUMN)
-        .addValue(cellsByCause.computeIfAbsent(cause, Cause::encodeCell));
-    builder.getColumn(VOTES_COLUMN).addValue(Messages.encodeCell(encodeVotes(rewrite)));
+    cells[IDS_COLUMN] = Value.wrap(Arrays.copyOf(idsCell.array(), idsCell.position()));
+    cells[CAUSE_COLUMN] = cellsByCause.computeIfAbsent(cause, Cause::encodeCell);
+    cells[VOTES_COLUMN] = Messages.encodeCell(encodeVotes(rewrite));
     for (int i = 0; i < rewrite.key().size(); i++) {
-      builder.getColumn(FIRST_KEY_COLUMN + i).addValue(rewrite.key().get(i));
+      cells[FIRST_KEY_COLUMN + i] = rewrite.key().get(i);
     }
+    return cells;
   }
 
   public static CellRewrite readRewrite(Segment segment, int row) {

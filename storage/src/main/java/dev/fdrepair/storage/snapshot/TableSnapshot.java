@@ -116,6 +116,11 @@ public final class TableSnapshot {
     files.getCache().verifySharedReads();
   }
 
+  /** Returns {@link #verifyReads()} in steps. */
+  public List<Runnable> listVerificationSteps() {
+    return files.getCache().listVerificationSteps();
+  }
+
   /** Like {@link #verifyReads()}, on all cores. */
   public void verifyReads(Scheduler scheduler) {
     files.getCache().verifySharedReads(scheduler);

@@ -10,7 +10,6 @@ import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.TupleHasher;
-import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -91,9 +90,12 @@ final class Recheck {
     }
   }
 
-  Result checkCounts(GroupLoader loader, GroupStore loadedGroups, SplitGroups splitGroups) {
-    checksum = loader.getSnapshotChecksum();
-    addRewrittenRows();
+  Result checkCounts(
+      GroupLoader loader,
+      RewriteChecksum rewrites,
+      GroupStore loadedGroups,
+      SplitGroups splitGroups) {
+    checksum = loader.getSnapshotChecksum() + rewrites.computeSum();
     long incompleteGroupCount = loader.countUnloadedGroups(loadedGroups);
     for (int group = 0; group < loadedGroups.getGroupCount(); group++) {
       if (!checkLoadedGroup(loadedGroups, group)) {
@@ -104,21 +106,6 @@ final class Recheck {
       checkSplitGroup(splitGroups, group);
     }
     return new Result(checksum, incompleteGroupCount, violationCountsByPosition);
-  }
-
-  private void addRewrittenRows() {
-    ChangeLog log = channel.getContext().table().getChangeLog();
-    int[] rows =
-        log.findChangedRows(channel.getGrouping().listColumns(), ChangeLog.SNAPSHOT_VERSION);
-    TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
-    while (cursor.advanceRow()) {
-      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
-        addTuple(cursor, -1);
-      }
-      if (cursor.encodeTuple(cursor.findLatestChange())) {
-        addTuple(cursor, 1);
-      }
-    }
   }
 
   /** Returns false if a variant has a negative row count. */
@@ -177,13 +164,6 @@ final class Recheck {
         }
       }
     }
-  }
-
-  private void addTuple(TupleCursor cursor, long rowCount) {
-    checksum +=
-        TupleHasher.computeChecksum(
-            channel.getContext().hasher().computeFingerprint(channel.getGrouping(), cursor),
-            rowCount);
   }
 
   private void addTuple(ByteSlice key, ByteSlice values, long rowCount) {
