@@ -1,13 +1,12 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.repair.WorkerContext;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -17,7 +16,7 @@ import java.util.stream.Stream;
  * @param partitioningScope the one whose key selects a row's owner and partition
  */
 record ColocatedScopes(Scope partitioningScope, List<Scope> scopes) {
-  /** A key's fingerprint in a growing buffer, or in the set of shared keys. */
+  /** A key's hash in {@link PartitionKeys}, or its fingerprint in the set of shared keys. */
   private static final int FINGERPRINT_HEAP_BYTES = 8;
 
   /** The copies of one scope's fingerprints during their exchange. */
@@ -50,43 +49,29 @@ record ColocatedScopes(Scope partitioningScope, List<Scope> scopes) {
    */
   List<RecordSource> createGroupSources(
       WorkerContext context, TupleLayout layout, List<GroupTable> partitions) {
-    List<GroupTable> tables =
-        partitions.stream().filter(table -> table.getGroupCount() > 0).toList();
-    Queue<SharedKeyFinder> finders = new ArrayDeque<>(collectKeys(context, layout, tables));
+    Scheduler scheduler = context.scheduler();
+    List<PartitionKeys> keys =
+        scheduler.mapInParallel(
+            partitions.stream().filter(table -> table.getGroupCount() > 0).toList(),
+            table -> new PartitionKeys(table, layout, scopes));
     List<LongPredicate> sharedKeysByScope = new ArrayList<>();
-    while (!finders.isEmpty()) {
-      sharedKeysByScope.add(finders.remove().findSharedKeys(context.exchange()));
+    while (sharedKeysByScope.size() < scopes.size()) {
+      var finder = new SharedKeyFinder(context.exchange().getWorkerCount());
+      keys.forEach(partition -> finder.addKeys(partition.listKeyHashes()));
+      LongPredicate isShared = finder.findSharedKeys(context.exchange());
+      scheduler.runInParallel(keys.size(), index -> keys.get(index).selectSharedTuples(isShared));
+      sharedKeysByScope.add(isShared);
     }
-    return tables.stream()
-        .<RecordSource>map(table -> _ -> openCursor(table, layout, sharedKeysByScope))
+    return keys.stream()
+        .filter(PartitionKeys::hasSelectedTuples)
+        .<RecordSource>map(partition ->
+            _ -> openCursor(partition.readSelectedTuples(layout), layout, sharedKeysByScope))
         .toList();
-  }
-
-  private List<SharedKeyFinder> collectKeys(
-      WorkerContext context, TupleLayout layout, List<GroupTable> tables) {
-    List<SharedKeyFinder> finders =
-        scopes.stream().map(_ -> new SharedKeyFinder(context.exchange().getWorkerCount())).toList();
-    int lastCell = streamFilterColumns().mapToInt(layout.columns()::indexOf).max().orElseThrow();
-    context
-        .scheduler()
-        .runInParallel(
-            tables.size(),
-            index -> {
-              var tuples =
-                  new PartitionTuples(tables.get(index), layout.codecs().subList(0, lastCell + 1));
-              for (int i = 0; i < scopes.size(); i++) {
-                finders
-                    .get(i)
-                    .addKeys(new PartitionGroups(tuples, layout, scopes.get(i)).listKeyHashes());
-              }
-            });
-    return finders;
   }
 
   /** Each block has the records of one scope. */
   private RecordSource.Cursor openCursor(
-      GroupTable table, TupleLayout layout, List<LongPredicate> sharedKeysByScope) {
-    var tuples = new PartitionTuples(table, layout.codecs());
+      PartitionTuples tuples, TupleLayout layout, List<LongPredicate> sharedKeysByScope) {
     ListIterator<Scope> remainingScopes = scopes.listIterator();
     return output -> {
       LongPredicate isShared = sharedKeysByScope.get(remainingScopes.nextIndex());

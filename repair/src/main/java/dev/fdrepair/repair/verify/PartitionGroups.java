@@ -1,8 +1,6 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.rules.ColumnPredicate;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,15 +68,35 @@ final class PartitionGroups {
     groupsByTuple = groupTuples(rejectedTuples);
   }
 
-  /** Returns the key hash of each group. Equal keys have equal hashes on all workers. */
-  LongList listKeyHashes() {
-    var hashes = new LongArrayList(keyHashes.length);
+  /** Returns the key hash of each tuple. Equal keys have equal hashes on all workers. */
+  long[] getKeyHashes() {
+    return keyHashes;
+  }
+
+  BitSet findFirstTuples() {
+    var firstTuples = new BitSet(keyHashes.length);
     for (int tuple = 0; tuple < keyHashes.length; tuple++) {
       if (groupsByTuple[tuple] == tuple) {
-        hashes.add(keyHashes[tuple]);
+        firstTuples.set(tuple);
       }
     }
-    return hashes;
+    return firstTuples;
+  }
+
+  /** Adds all tuples of each group that has a violation to {@code selectedTuples}. */
+  void selectViolatingTuples(BitSet selectedTuples) {
+    var violatingGroups = new BitSet();
+    for (int tuple = 0; tuple < keyHashes.length; tuple++) {
+      int group = groupsByTuple[tuple];
+      if (group != NO_GROUP && group != tuple && findDifferingDependents(tuple, group) != 0) {
+        violatingGroups.set(group);
+      }
+    }
+    for (int tuple = 0; !violatingGroups.isEmpty() && tuple < keyHashes.length; tuple++) {
+      if (groupsByTuple[tuple] != NO_GROUP && violatingGroups.get(groupsByTuple[tuple])) {
+        selectedTuples.set(tuple);
+      }
+    }
   }
 
   /** Writes the record of each group that has a violation or a key hash that {@code isShared}. */

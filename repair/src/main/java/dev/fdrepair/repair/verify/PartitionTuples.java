@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,20 +18,26 @@ final class PartitionTuples {
   private final int[] bitOffsets;
 
   private final int offsetsPerTuple;
+  private int recordCount;
   private int tupleCount;
 
-  /** Locates the first cells of each tuple, one for each of {@code codecs}. */
-  PartitionTuples(GroupTable table, List<CellCodec> codecs) {
+  /**
+   * Locates the cells of the {@code selectedRecords} of {@code table}, one for each of {@code
+   * codecs}.
+   */
+  PartitionTuples(GroupTable table, List<CellCodec> codecs, BitSet selectedRecords) {
     offsetsPerTuple = codecs.size() + 1;
-    pages = new byte[table.getGroupCount()][];
+    pages = new byte[selectedRecords.cardinality()][];
     rowCounts = new long[pages.length];
     bitOffsets = new int[Math.multiplyExact(pages.length, offsetsPerTuple)];
     table
         .getPages()
         .forEachRecord(record -> {
-          pages[tupleCount] = record.bytes;
-          rowCounts[tupleCount] = record.rowCount;
-          bitOffsets[tupleCount++ * offsetsPerTuple] = record.offset * Byte.SIZE;
+          if (selectedRecords.get(recordCount++)) {
+            pages[tupleCount] = record.bytes;
+            rowCounts[tupleCount] = record.rowCount;
+            bitOffsets[tupleCount++ * offsetsPerTuple] = record.offset * Byte.SIZE;
+          }
         });
     for (int start = 0; start < tupleCount; start += BLOCK_TUPLE_COUNT) {
       int end = Math.min(tupleCount, start + BLOCK_TUPLE_COUNT);

@@ -5,6 +5,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ final class ScopePlanner {
   private final List<Scope> bulkScopes = new ArrayList<>();
   private final List<ColocatedScopes> colocations = new ArrayList<>();
   private final List<Set<Integer>> determinedColumnsByScope;
+  private final double rowShare;
 
   /** Collective. */
   ScopePlanner(WorkerContext context, List<Scope> scopes) {
@@ -49,11 +51,19 @@ final class ScopePlanner {
       }
     }
     long[] votes = context.exchange().sumLongs(localVotes);
+    // The workers' votes add up to the table's rows for any scope on which they agree.
+    long tableRowCount = Arrays.stream(votes).map(Math::abs).max().orElse(0);
+    rowShare = (double) rowCount / Math.max(1, Math.max(rowCount, tableRowCount));
     scopes.forEach(scope -> (votes[scope.index()] >= 0 ? combinedScopes : bulkScopes).add(scope));
     combinedScopes.sort(Comparator.comparingLong(scope -> -groupCounts[scope.index()]));
     determinedColumnsByScope =
         scopes.stream().map(scope -> findDeterminedColumns(scope, context)).toList();
     colocateBulkScopes();
+  }
+
+  /** Returns this worker's share of the table's rows, or an overestimate. */
+  double getRowShare() {
+    return rowShare;
   }
 
   /** Returns the scopes whose keys repeat within a worker, with this worker's costliest first. */

@@ -24,8 +24,8 @@ final class SharedKeyFinder {
     fingerprintsByOwner = Stream.generate(ByteOutput::new).limit(workerCount).toList();
   }
 
-  /** Adds the hashes of one partition's distinct keys. Thread-safe. */
-  synchronized void addKeys(LongList keyHashes) {
+  /** Adds the hashes of one partition's distinct keys. */
+  void addKeys(LongList keyHashes) {
     for (int i = 0; i < keyHashes.size(); i++) {
       long hash = keyHashes.getLong(i);
       fingerprintsByOwner

@@ -22,6 +22,11 @@ public final class Verifier {
 
   private static final int ROUND_COPY_COUNT = 5;
 
+  /** A node that leads three shards instead of two has this many times the mean rows. */
+  private static final double MAX_BALANCED_ROW_FACTOR = 1.5;
+
+  private static final double MIN_ROUND_SHARE = 0.25;
+
   /** The share of the budget for all group tables. */
   private static final double TABLE_BUDGET_SHARE = 0.75;
 
@@ -65,9 +70,9 @@ public final class Verifier {
         scopes.stream()
             .map(scope -> TupleLayout.create(scope, scope.getDependents(), codecsByColumn))
             .toList();
-    long roundBytes = Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE));
     sender =
-        new RecordSender(context.scheduler(), exchange, roundBytes, countEncoderThreads(scopes));
+        new RecordSender(
+            context.scheduler(), exchange, computeRoundBytes(), countEncoderThreads(scopes));
     counts = new ViolationCounts(scopes);
   }
 
@@ -77,6 +82,17 @@ public final class Verifier {
     try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
       return new Verifier(ExceptionColumns.replaceMarks(context), memory).verifyRules();
     }
+  }
+
+  /**
+   * A round is proportional to the worker's rows. A worker with more of them would otherwise wait
+   * in every round, and then send its rest while all others wait.
+   */
+  private long computeRoundBytes() {
+    double maxRowShare = Math.min(1, MAX_BALANCED_ROW_FACTOR / exchange.getWorkerCount());
+    return (long)
+        (Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE))
+            * Math.clamp(planner.getRowShare() / maxRowShare, MIN_ROUND_SHARE, 1));
   }
 
   /** Each thread holds several copies of a row, so long rows are encoded on fewer threads. */
