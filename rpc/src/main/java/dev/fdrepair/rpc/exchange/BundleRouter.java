@@ -60,6 +60,11 @@ final class BundleRouter {
     }
   }
 
+  /** Returns the number of messages that each worker sends in all hops. */
+  int getMessageCount() {
+    return bundlesByHop.get().stream().mapToInt(List::size).sum();
+  }
+
   int countMissingConnections() {
     return sender.listUnconnectedWorkers(listReceivers()).size();
   }

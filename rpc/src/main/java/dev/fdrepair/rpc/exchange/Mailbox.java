@@ -35,6 +35,7 @@ final class Mailbox {
   private final RequestServer server;
   private CompletableFuture<LogicalWorkers> workerHost = new CompletableFuture<>();
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Boolean>> firstChunksByTag = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
   private @Nullable FdRepairException closeReason;
@@ -73,6 +74,7 @@ final class Mailbox {
   void addChunk(ExchangeChunk chunk) {
     checkBounds(chunk);
     PartialMessage message;
+    CompletableFuture<Boolean> firstChunk;
     synchronized (this) {
       if (closeReason != null || chunk.getTag() < minimumTag) {
         return;
@@ -88,7 +90,9 @@ final class Mailbox {
         return;
       }
       message.reservedBytes += chunk.getData().size();
+      firstChunk = getFirstChunk(chunk.getTag());
     }
+    firstChunk.complete(true);
     byte[] content = message.addChunk(chunk);
     if (content != null) {
       message.content.complete(content);
@@ -98,6 +102,11 @@ final class Mailbox {
   /** Yields the message of {@code senderIndex} with {@code tag}, once it is complete. */
   CompletableFuture<byte[]> receiveMessage(int tag, int senderIndex) {
     return getMessage(tag, senderIndex).content;
+  }
+
+  /** Completes once any chunk with {@code tag} has arrived. It makes no message overdue. */
+  synchronized CompletableFuture<Boolean> getFirstChunk(int tag) {
+    return firstChunksByTag.computeIfAbsent(tag, _ -> new CompletableFuture<>());
   }
 
   /**
@@ -137,6 +146,7 @@ final class Mailbox {
     messages.forEach(
         (id, message) -> memory.releaseBytes(id.tag() < tag ? message.reservedBytes : 0));
     messages.keySet().removeIf(id -> id.tag() < tag);
+    firstChunksByTag.keySet().removeIf(earlierTag -> earlierTag < tag);
   }
 
   /** Awaits {@code future}, and fails it if the mailbox closes first. */
@@ -200,6 +210,7 @@ final class Mailbox {
     }
     closeReason = reason;
     messages.clear();
+    firstChunksByTag.clear();
     server.close();
     var refusal = new FdRepairException(ErrorCode.UNAVAILABLE, "the worker has ended");
     workerHost.completeExceptionally(refusal);

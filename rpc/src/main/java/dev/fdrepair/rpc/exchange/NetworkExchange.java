@@ -15,6 +15,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -365,7 +366,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   /**
    * Each worker chooses the routes of its own payloads. One without payloads for the bundles learns
-   * from the hubs whether it must forward those of others.
+   * from the first bundle, or else from the hubs, that it must forward those of others.
    */
   @Override
   public RoundResult exchangeAndReduce(
@@ -399,14 +400,19 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       }
     }
     boolean usesBundles = smallRoute == Route.BUNDLES;
+    int bundleTag = getBundleTag();
+    CompletableFuture<Boolean> bundleStart = mailbox.getFirstChunk(bundleTag).copy();
     CompletableFuture<?> bundles =
-        usesBundles ? router.routePayloads(slots, getBundleTag()) : CompletableFuture.allOf();
+        bundleStart.thenCompose(_ -> router.routePayloads(slots, bundleTag));
+    if (usesBundles) {
+      bundleStart.complete(true);
+    }
     HubRouter.Result result =
         hubs.runRound(hubPayloads, usesBundles, busyNanos, contribution, combiner, getHubTag());
-    if (result.usesBundles() && !usesBundles) {
-      bundles = router.routePayloads(slots, getBundleTag());
+    if (result.usesBundles()) {
+      bundleStart.complete(true);
+      mailbox.awaitUnlessClosed(bundles);
     }
-    mailbox.awaitUnlessClosed(bundles);
     byte[][] incoming =
         codec.decodePayloads(receivePayloads(result.payloads(), slots), getMemory());
     incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
@@ -448,13 +454,21 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** Returns the route of the payloads of up to {@link #MAX_BUNDLED_BYTES}. */
   private Route chooseSmallRoute(byte[][] payloads) {
     long byteCount = 0;
-    for (byte[] payload : payloads) {
-      byteCount += payload.length <= MAX_BUNDLED_BYTES ? payload.length : 0;
+    List<Integer> receivers = new ArrayList<>();
+    for (int distance = 1; distance < payloads.length; distance++) {
+      int length = payloads[distance].length;
+      if (length > 0 && length <= MAX_BUNDLED_BYTES) {
+        byteCount += length;
+        receivers.add(workers.getPeerIndex(distance));
+      }
     }
     if (byteCount <= hubs.getMaxPayloadBytes()) {
       return Route.HUBS;
     }
-    if (router.getHopCount() == 1) {
+    // Bundles would cost this worker more messages, and every other one as many.
+    if (router.getHopCount() == 1
+        || (receivers.size() <= router.getMessageCount()
+            && sender.listUnconnectedWorkers(receivers).isEmpty())) {
       return Route.DIRECT;
     }
     return byteCount <= HUB_BYTES_PER_MISSING_CONNECTION * router.countMissingConnections()

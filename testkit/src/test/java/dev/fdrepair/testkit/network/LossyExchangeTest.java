@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -71,6 +72,51 @@ class LossyExchangeTest {
 
       assertThat(workers).isCompleted();
     }
+  }
+
+  /** Each sender draws its own number of receivers and size of payloads, so all routes mix. */
+  @ParameterizedTest
+  @CsvSource({"31, 0", "31, 0.1", "40, 0.02"})
+  void everyPayloadArrivesOnMixedRoutes(int workerCount, double lossRate) {
+    try (var simulation = new Simulation(workerCount)) {
+      simulation.getNetwork().setLossRate(lossRate);
+      List<Integer> nodeIds = IntStream.range(0, workerCount).boxed().toList();
+      BiConsumer<Exchange, Scheduler> job =
+          (exchange, _) -> {
+            int worker = exchange.getWorkerIndex();
+            for (int round = 0; round < 12; round++) {
+              byte[][] outgoing = new byte[workerCount][];
+              byte[][] expected = new byte[workerCount][];
+              for (int peer = 0; peer < workerCount; peer++) {
+                outgoing[peer] = drawPayload(round, worker, peer);
+                expected[peer] = drawPayload(round, peer, worker);
+              }
+              assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
+            }
+          };
+
+      CompletableFuture<?> workers =
+          Futures.collectResults(
+              nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id, job)).toList());
+      simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
+
+      assertThat(workers).isCompleted();
+    }
+  }
+
+  /** Round 0 sends everything directly, which opens all connections. */
+  private static byte[] drawPayload(int round, int sender, int receiver) {
+    var senderRandom = new SplittableRandom(1_000L * round + sender);
+    boolean isLarge = senderRandom.nextInt(12) < round;
+    int length = isLarge ? senderRandom.nextInt(8_000, 20_000) : senderRandom.nextInt(1, 100);
+    int receiverPeriod = 1 << senderRandom.nextInt(4);
+    boolean isBroadcast = senderRandom.nextBoolean();
+    if (round > 0 && (sender + receiver / 2) % receiverPeriod != 0) {
+      return new byte[0];
+    }
+    byte[] payload = new byte[round == 0 ? 70_000 : length];
+    Arrays.fill(payload, (byte) (31 * sender + round + (isBroadcast ? 0 : receiver)));
+    return payload;
   }
 
   /** Worker 0 serves each interval later than a call's timeout, and calls nobody. */
