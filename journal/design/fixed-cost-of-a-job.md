@@ -28,8 +28,6 @@ The figures are the simulator's at 400 nodes, for that pass. Each row includes t
 
 Of the remaining bytes, 3.9 MB are the table's 80,000 tuples and their replies, three times over. With 100 rewrites, the first pass of a cold cluster went from 121 MB over 16,100 connections to 16 MB over 1,400.
 
-REAL_NODES
-
 ### Runs instead of a broadcast call
 
 A follow-up flag, a split group's summary and the table's sample are the same bytes for every receiver. An explicit broadcast would have changed every exchange and its callers. `PayloadBundle` instead merges equal

@@ -112,15 +112,17 @@ class BrokenLinkTest {
 
   /** Nodes 14 and 21 are the fastest of their groups, and so become hubs after the first round. */
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 1"})
-  void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int lostNodeCount) {
+  @CsvSource({"false, 0, 600", "true, 1, 600", "false, 0, 1000", "true, 1, 1000"})
+  void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(
+      boolean isIsolated, int lostNodeCount, int faultMessageNumber) {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
       fixture.setCpuShares(node -> node % 7 == 0 ? 0.75 : 0.5);
       SimulatedNetwork network = fixture.simulation.getNetwork();
       var messageCount = new AtomicInteger();
       network.setRequestListener(method -> {
-        if (method.equals("exchange.deliver") && messageCount.incrementAndGet() == 1_500) {
+        if (method.equals("exchange.deliver")
+            && messageCount.incrementAndGet() == faultMessageNumber) {
           network.setPartition((source, target) ->
               (source == 14 || target == 14) && (isIsolated || source == 21 || target == 21));
         }
@@ -130,7 +132,7 @@ class BrokenLinkTest {
           fixture.passes.repairTable(
               ClusterFixture.TABLE, PassOptions.newBuilder().putTuning("balance", "true").build());
 
-      assertThat(messageCount).hasValueGreaterThan(1_500);
+      assertThat(messageCount).hasValueGreaterThan(faultMessageNumber);
       assertThat(pass.getAttemptCount()).isOne();
       assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(LARGE_NODE_COUNT - lostNodeCount);
       assertThat(pass.getSeconds()).isLessThan(15);
