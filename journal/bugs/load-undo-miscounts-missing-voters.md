@@ -13,5 +13,8 @@
 
 **Cost.** One more query per batch of rewrites. Only an undo with such a rewrite scans the rules' columns. Until `finalize` it scans nothing, and counts every such rewrite as skipped.
 
+With 1.5 million rows, two rules and 40,000 rewrites on three nodes and four shared cores, three dry runs of an undo took 4.1, 2.2 and 2.3 s. After two purges, which put the 20,000 right repairs in doubt, they took 4.8, 3.1 and 2.5 s,
+and reverted the same number of rewrites, with none skipped. The machine's load average was about 120. The undo was not timed before the fix.
+
 **Test.** `LoadUndoTest`: `revertsWhatPurgedRowsHaveSpread`, `keepsRightRepairsBesidePurgedRowsAndCountsTheRewriteWithoutVoters`, `decidesOrCountsASpreadValueWhoseVotersHaveForgottenTheirCells`,
 `keepsARewriteThatFollowedTheDeletionOfTheLoadsRows` and `keepsARepairThatTheCopiesOfLaterPassesCannotHaveDecided`.
