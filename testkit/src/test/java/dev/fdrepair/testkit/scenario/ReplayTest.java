@@ -117,6 +117,22 @@ class ReplayTest {
     }
   }
 
+  /** Large clusters take this path. */
+  @Test
+  void nodeIsReplayedDuringLookupsInRounds() {
+    loadWorkload("insurer", 1000);
+    PassOptions.Builder options = DRY_RUN.toBuilder().putTuning("max-direct-call-count", "0");
+
+    var _ = runPass(options);
+    for (int node = 0; node < NODE_COUNT; node++) {
+      int lostNode = node;
+      Pass pass = runPass(options, new Fault(0.2 + 0.15 * node, () -> killNode(lostNode)));
+
+      assertThat(pass.getAttemptCount()).isOne();
+      assertThat(readLog(pass)).isEqualTo(expectedLog);
+    }
+  }
+
   @Test
   void replayToleratesFurtherFaults() {
     loadWorkload("insurer", 1000);
