@@ -11,6 +11,7 @@ import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.TimeSlices;
 import dev.fdrepair.formats.nodes.NodeListings;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -91,6 +92,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeProcess startNode(ClusterDirectory directory) {
+    TimeSlices.shortenProcessSlices();
     NodeProcess node =
         NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
     NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());

@@ -14,8 +14,9 @@ final class LinuxCalls {
   }
 
   @SuppressWarnings("restricted") // Each caller's descriptor matches the function's manual page.
-  static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+  static MethodHandle findFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 }

@@ -28,6 +28,7 @@ public final class ThreadPriorities {
   static void lowerCurrentThreadPriority() {
     if (LinuxCalls.isAvailable()) {
       var _ = trySetNiceValue(CALLING_THREAD, BACKGROUND_NICE_VALUE);
+      TimeSlices.restoreCurrentSlice();
     }
   }
 
