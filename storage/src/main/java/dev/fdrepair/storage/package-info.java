@@ -29,7 +29,8 @@
  *       each {@linkplain dev.fdrepair.storage.tombstone deleted row}.
  *   <li>{@code .archive}: an {@linkplain dev.fdrepair.storage.archive archive} of old rewrite logs.
  *   <li>{@code .changes}: an archive of {@linkplain dev.fdrepair.storage.change row changes}.
- *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
+ *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only. From version 9 on,
+ *       a small load has its list in the metadata of its only segment.
  * </ul>
  */
 package dev.fdrepair.storage;

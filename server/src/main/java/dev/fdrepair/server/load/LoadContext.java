@@ -10,6 +10,7 @@ import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.TaskQueue;
 import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.shard.ShardHost;

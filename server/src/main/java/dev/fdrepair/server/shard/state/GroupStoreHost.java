@@ -1,7 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import dev.fdrepair.core.FormatVersion;
-import dev.fdrepair.server.load.TaskQueue;
+import dev.fdrepair.core.env.TaskQueue;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;

@@ -1,7 +1,5 @@
-package dev.fdrepair.server.load;
+package dev.fdrepair.core.env;
 
-import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -31,7 +29,7 @@ public final class TaskQueue {
 
   private record Waiter(long priority, long tieBreaker, CompletableFuture<Boolean> slot) {}
 
-  TaskQueue(Scheduler scheduler) {
+  public TaskQueue(Scheduler scheduler) {
     this(scheduler, MIN_LOAD_SLOT_COUNT);
   }
 
@@ -58,7 +56,7 @@ public final class TaskQueue {
         });
   }
 
-  synchronized boolean hasWaiters() {
+  public synchronized boolean hasWaiters() {
     return !waiters.isEmpty();
   }
 

@@ -1,10 +1,7 @@
-package dev.fdrepair.server.load;
+package dev.fdrepair.core.env;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
