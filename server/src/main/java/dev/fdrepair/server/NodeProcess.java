@@ -179,7 +179,8 @@ public final class NodeProcess implements AutoCloseable {
             options.dataDirectory(),
             options.jobMemoryBytes(),
             () -> node.getStatus().getState() == NodeStatus.State.UP,
-            node::isBusy);
+            node::isBusy,
+            node.getWorkers().getSlowdown()::recordEarlyPasses);
     node.setWarmUpDetector(isWarmingUp);
     client = node.createClient();
 

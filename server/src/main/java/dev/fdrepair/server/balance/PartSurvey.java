@@ -35,6 +35,15 @@ public final class PartSurvey {
   /** The speed of a restarted process that must still compile a pass's code. */
   private static final double COLD_SPEED = 0.25;
 
+  /**
+   * The last nodes of a load have had no time for their warm-up, and in the first pass their
+   * compiler takes one of two cores.
+   */
+  private static final double COMPILING_SPEED_FACTOR = 0.5;
+
+  /** With more than one cold node in so many, their parts would overload the others. */
+  private static final int MIN_NODES_PER_COLD_NODE = 8;
+
   /** The ratios of smaller used shares are mostly noise, or work that only one node has. */
   private static final double MIN_USUAL_USED_SHARE = 0.2;
 
@@ -216,6 +225,11 @@ public final class PartSurvey {
             .toArray();
     double medianShare = shares.length == 0 ? 1 : Quantiles.median().compute(shares);
     boolean comparesUsedShares = reports.stream().allMatch(Report::getComparesUsedShares);
+    // Nodes of 0.3.0 ignore is_cold, and all must compute the same speeds.
+    boolean areFewCold =
+        comparesUsedShares
+            && MIN_NODES_PER_COLD_NODE * reports.stream().filter(Report::getIsCold).count()
+                <= reports.size();
     return reports.stream()
         .mapToDouble(report -> {
           if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
@@ -223,6 +237,7 @@ public final class PartSurvey {
           }
           double share = report.getAvailableCpuShare();
           double speed = share > 0 ? estimateSpeed(share, medianShare, comparesUsedShares) : 1;
+          speed *= areFewCold && report.getIsCold() ? COMPILING_SPEED_FACTOR : 1;
           return report.getSlowdownFactor() > 1
               ? Math.min(speed, 1.0 / report.getSlowdownFactor())
               : speed;

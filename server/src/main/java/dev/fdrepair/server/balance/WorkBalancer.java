@@ -85,6 +85,7 @@ public final class WorkBalancer {
     if (isLarge && exchange.getWorkerCount() > 1) {
       report.setIsLarge(true).setAvailableCpuShare((float) availableCpuShare.get().orElse(0));
       report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(slowdown.isWarmingUp());
+      report.setIsCold(slowdown.isCold() && !hasRunLargePass);
     }
     int node = exchange.getNodeId(exchange.getWorkerIndex());
     for (int shard : Iterables.concat(job.shards(), host.listActiveShards(job.shardCount()))) {

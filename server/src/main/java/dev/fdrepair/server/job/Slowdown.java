@@ -30,6 +30,7 @@ public final class Slowdown {
 
   private final Scheduler scheduler;
   private volatile BooleanSupplier warmUpDetector = () -> false;
+  private volatile boolean hasFinishedEarlyPasses;
   private volatile @Nullable Verdict verdict;
 
   private record Verdict(double factor, long nanos) {}
@@ -45,6 +46,15 @@ public final class Slowdown {
 
   public boolean isWarmingUp() {
     return warmUpDetector.getAsBoolean();
+  }
+
+  /** Notes that the warm-up has made the JVM compile most of a first pass. */
+  public void recordEarlyPasses() {
+    hasFinishedEarlyPasses = true;
+  }
+
+  public boolean isCold() {
+    return isWarmingUp() && !hasFinishedEarlyPasses;
   }
 
   public boolean isSlow() {

@@ -84,13 +84,16 @@ public final class WarmUp {
   /**
    * Waits in the background until the node has recovered and {@code dataDirectory} is large, and
    * then warms up once. Returns a test of whether the warm-up is running.
+   *
+   * @param earlyPassListener runs once the passes on a part of the table have ended
    */
   public static BooleanSupplier start(
       Environment environment,
       Path dataDirectory,
       long jobMemoryBytes,
       BooleanSupplier isNodeUp,
-      BooleanSupplier hasRunningJob) {
+      BooleanSupplier hasRunningJob,
+      Runnable earlyPassListener) {
     if (jobMemoryBytes < MIN_JOB_MEMORY_BYTES) {
       return () -> false;
     }
@@ -106,7 +109,7 @@ public final class WarmUp {
                     environment.scheduler().sleep(POLL_INTERVAL);
                   }
                   hasStarted.set(true);
-                  return warmUp.runPasses(ROW_COUNT, PASS_COUNT);
+                  return warmUp.runPasses(ROW_COUNT, PASS_COUNT, earlyPassListener);
                 });
     Futures.onCompletion(
         task,
@@ -120,7 +123,7 @@ public final class WarmUp {
    * Runs {@code passCount} passes on a part of the table, on all of it, and after each of twice as
    * many feeds. Returns the number of their rewrites.
    */
-  long runPasses(int rowCount, int passCount) {
+  long runPasses(int rowCount, int passCount, Runnable earlyPassListener) {
     int feedCount = 2 * passCount;
     int insertCount = rowCount / ROWS_PER_INSERT;
     Workload initialRows = createWorkload(rowCount + feedCount * insertCount, "0.02");
@@ -136,6 +139,7 @@ public final class WarmUp {
       for (int pass = 0; pass < passCount; pass++) {
         rewriteCount += runPass(table, initialRows, _ -> null, pass);
       }
+      earlyPassListener.run();
       table.loadRows(IntStream.range(earlyRowCount, rowCount), initialRows);
       runPassOnOneWorker(table, initialRows);
       for (int pass = 0; pass < passCount; pass++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.fdrepair.server.pass.proto.PartReports.Report;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,5 +33,20 @@ class PartSurveyTest {
 
     assertThat(survey.estimateSpeeds())
         .containsExactly(new double[] {expectedSpeed, 1, 1}, within(0.001));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true, 0.5", "2, false, 1", "3, true, 1"})
+  void fewColdNodesHaveHalfTheSpeed(int coldCount, boolean areAllUpgraded, double expectedSpeed) {
+    List<Report> reports =
+        IntStream.range(0, 16)
+            .mapToObj(host ->
+                Report.newBuilder()
+                    .setIsCold(host < coldCount)
+                    .setComparesUsedShares(areAllUpgraded || host < 15)
+                    .build())
+            .toList();
+
+    assertThat(new PartSurvey(reports).estimateSpeeds()).startsWith(expectedSpeed).endsWith(1);
   }
 }

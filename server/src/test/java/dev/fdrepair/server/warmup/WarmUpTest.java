@@ -15,21 +15,26 @@ final class WarmUpTest {
 
   @Test
   void repairsItsTableAndLeavesNoFile(@TempDir Path directory) {
-    long rewriteCount =
-        new WarmUp(environment, directory.resolve("warm-up"), () -> false).runPasses(5_000, 1);
+    var earlyPassReportCount = new AtomicInteger();
 
+    long rewriteCount =
+        new WarmUp(environment, directory.resolve("warm-up"), () -> false)
+            .runPasses(5_000, 1, earlyPassReportCount::incrementAndGet);
+
+    assertThat(earlyPassReportCount).hasValue(1);
     assertThat(rewriteCount).isPositive();
     assertThat(directory).isEmptyDirectory();
   }
 
   @Test
   void repeatsThePassDuringWhichAJobStarts(@TempDir Path directory) {
-    long uninterruptedCount = new WarmUp(environment, directory, () -> false).runPasses(5_000, 1);
+    long uninterruptedCount =
+        new WarmUp(environment, directory, () -> false).runPasses(5_000, 1, () -> {});
     var checkCount = new AtomicInteger();
 
     long rewriteCount =
         new WarmUp(environment, directory, () -> checkCount.incrementAndGet() == 5)
-            .runPasses(5_000, 1);
+            .runPasses(5_000, 1, () -> {});
 
     assertThat(checkCount).hasValueGreaterThan(5);
     assertThat(rewriteCount).isEqualTo(uninterruptedCount);
@@ -37,12 +42,13 @@ final class WarmUpTest {
 
   @Test
   void repeatsTheIndexBuildDuringWhichAJobStarts(@TempDir Path directory) {
-    long uninterruptedCount = new WarmUp(environment, directory, () -> false).runPasses(5_000, 1);
+    long uninterruptedCount =
+        new WarmUp(environment, directory, () -> false).runPasses(5_000, 1, () -> {});
     var hasJobRun = new AtomicBoolean();
 
     long rewriteCount =
         new WarmUp(environment, directory, () -> isBuildingIndex() && !hasJobRun.getAndSet(true))
-            .runPasses(5_000, 1);
+            .runPasses(5_000, 1, () -> {});
 
     assertThat(hasJobRun).isTrue();
     assertThat(rewriteCount).isEqualTo(uninterruptedCount);
