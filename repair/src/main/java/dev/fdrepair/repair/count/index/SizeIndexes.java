@@ -5,7 +5,6 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.Snapshot;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -45,11 +44,18 @@ public final class SizeIndexes {
   private static long[] findMaxDictionarySizes(CountContext context) {
     Snapshot snapshot = context.getSnapshot();
     long[] sizes = new long[context.table().getSchema().getColumnCount()];
-    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
-      RowBatch base = snapshot.getBatch(batchIndex).getBase();
-      Arrays.setAll(
-          sizes, column -> Math.max(sizes[column], base.getColumn(column).getDictionarySize()));
-    }
+    // On a node that has adopted the worker, opening the columns reads them from the disk.
+    context
+        .scheduler()
+        .runInParallel(
+            sizes.length,
+            context.isTableLarge() ? sizes.length : 1,
+            column -> {
+              for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+                RowBatch base = snapshot.getBatch(batchIndex).getBase();
+                sizes[column] = Math.max(sizes[column], base.getColumn(column).getDictionarySize());
+              }
+            });
     return context.exchange().reduceLongs(sizes, Math::max);
   }
 }
