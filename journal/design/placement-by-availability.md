@@ -81,3 +81,14 @@ The used share alone is better in the model. It was not chosen because on an idl
 
 **Handing over leaders by the same share, for the merge.** The 30 s before a merge predict it badly. The slowest sweeps took 7.7 and 13.9 times the median, on machines whose shares had been only 1.5 and 1.2
 times below the median. On 400 machines, the four lowest shares belonged to machines with ordinary sweeps.
+
+## Cold nodes in a first pass
+
+The slowest machines finish a load last, and so have had no time for their warm-up when the first pass starts. In two runs on 64 machines, those were one and three nodes. Their optimizing compiler took 26 to 29 CPU-seconds during the second run's pass,
+against 5 on most nodes. Each had given away one of its two workers, and was still last in most long rounds of the inference and the recheck: 8.5 s against 4.3 for the slowest other node in the longest one, and 15.0 against 11.0 in the other run.
+By the traces they cost 6 to 10 s of 67 and 72.
+
+The rule for restarted nodes did not apply, because it waits until most nodes have run a large pass. A node now also reports whether its warm-up has finished its first three passes, and counts half its speed if not. That makes such a machine give away
+its other worker too. With more than an eighth of the nodes cold, nothing changes, because a moved worker costs 1.5 times as much. **The gain is not measured:** local nodes have equal speeds.
+
+A node that adopts a worker spent 1.6 s opening its columns on one thread, while all others waited. That now uses all cores, and is not measured either.

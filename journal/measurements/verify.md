@@ -156,3 +156,24 @@ Both ran in one worker on a shared machine, alternating with the coder in use, a
 | One flat loop per chunk | From 22.6% to 29.1% | 3.6 to 4.2 | 3.9 to 4.7 |
 
 The bytes per row rose from 127.8 to 129.2. Wrong guess: that the tables miss the cache. The coder is bound by its instructions, at about 3.5 ns for each of a row's 250 literal bytes.
+
+## The rounds on 64 machines
+
+At `7aff034e`, `verify` took 70.9 s, in which the median node used about 40 CPU-seconds. Its trace has four parts:
+
+| Rounds | Seconds | Median node | Why they took longer |
+|---|--:|---|---|
+| Combining the repeated keys | 9.3 | 5.9 s | Two nodes led three shards |
+| 16 that ship the tuples | 38 | 1.6 CPU-seconds each | One machine needed 3.0, and was never idle |
+| 8 more | 7.3 | Nothing to send | The two nodes sent their third shard |
+| Grouping the tuples; selecting the records | 4.0; 8.5 | 1.4; 2.7 CPU-seconds | The slow machine needed 6.6 and 15.1, perhaps for cache misses |
+
+| Change | Gain |
+|---|---|
+| A worker's round is proportional to its rows, which it estimates from the planner's votes, so that no message changes | Meant to remove the 8 rounds. Equal workers now have half as many rounds again, and smaller ones |
+| The tuples are parsed and grouped once. The second step reads only those of violating groups and shared keys | These steps had 810 against 1,306 samples, and 892 against 947, of about 12,000 in all: 2 million rows with 1% dirty ones on 16 workers in one process, both versions at once |
+| A bit set before the sets of fingerprints | About 4% of the samples, in one pair of runs on rows without duplicates |
+| Any run of consecutive codes is decoded as one range. It had to start at a block, and an identifier's codes start at 1 | 9.0 against 19.8 ns per entry without repeats, 9.7 against 13.0 with one in 200, and equal with one in 20. These are the best of three noisy runs |
+
+What stands in the way is the slowest machine's encoding: the literal coder has 27% of the profile and the dictionaries 16%. Packing digits with `Long.compress` would gain an estimated 8%, and needs a new format. Moving
+rows to a follower would gain up to half, and needs a snapshot that a follower can open.
