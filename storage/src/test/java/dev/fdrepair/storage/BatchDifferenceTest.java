@@ -11,6 +11,9 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each two versions of one segment, which share some of their deltas. */
 final class BatchDifferenceTest {
@@ -19,20 +22,15 @@ final class BatchDifferenceTest {
 
   @Test
   void differingRowsAndHashDifferenceAgreeWithAScan() {
-    var fixture = new StoreFixture();
+    StoreFixture fixture = loadTable();
     var random = new SplittableRandom(1);
-    fixture.loadRows(
-        IntStream.range(0, ROW_COUNT)
-            .mapToObj(id -> StoreFixture.createRow("k" + id, "zip", "city"))
-            .toList());
     List<RowBatch> versions = new ArrayList<>();
     for (int writeCount : List.of(0, 150, 20, 2, 2, 1, 30, 1, 200)) {
       for (int i = 0; i < writeCount; i++) {
         fixture.putCell(
             "k" + random.nextInt(ROW_COUNT), CITY, i % 5 == 4 ? null : "city" + random.nextInt(3));
       }
-      var _ = fixture.addMarker();
-      versions.add(fixture.store.openLive().getBatches().getFirst());
+      versions.add(openBatch(fixture));
     }
 
     var hasher = new CellHasher(1, CITY);
@@ -52,10 +50,67 @@ final class BatchDifferenceTest {
         assertThat(batch.computeHashDifference(other, CITY, hasher))
             .isEqualTo(
                 hasher.sumHashes(batch.getColumn(CITY), rows)
-                    - hasher.sumHashes(other.getColumn(CITY), rows));
+                    - hasher.sumHashes(other.getColumn(CITY), rows))
+            .isEqualTo(sumHashes(batch, hasher) - sumHashes(other, hasher));
       }
     }
     assertThat(versions.getLast().computeHashDifference(versions.getFirst(), CITY, hasher))
         .isNotZero();
+  }
+
+  /** The cells of 20 kB exceed what the comparison of two deltas decodes. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "20000, true"})
+  void copiesInACombinedDeltaDifferOnlyIfTheyAreTooLargeToCompare(
+      int cellLength, boolean includesCopies) {
+    StoreFixture fixture = loadTable();
+    String padding = "x".repeat(cellLength);
+    IntStream.range(0, 60).forEach(id -> fixture.putCell("k" + id, CITY, padding + id));
+    RowBatch oldBatch = openBatch(fixture);
+    IntStream.range(50, 150).forEach(id -> fixture.putCell("k" + id, CITY, id + padding));
+    RowBatch newBatch = openBatch(fixture);
+
+    assertThat(newBatch.findDifferingRows(oldBatch, CITY)).hasSize(includesCopies ? 150 : 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5, 400})
+  void overlaidColumnVisitsSparseDenseAndRepeatedRows(int visitedRowCount) {
+    StoreFixture fixture = loadTable();
+    var random = new SplittableRandom(visitedRowCount);
+    for (int writeCount : List.of(300, 10)) {
+      random
+          .ints(writeCount, 0, ROW_COUNT)
+          .forEach(id -> fixture.putCell("k" + id, CITY, "city" + writeCount + id));
+      RowBatch batch = openBatch(fixture);
+      for (int i = 0; i < 20; i++) {
+        int[] rows = random.ints(visitedRowCount, 0, ROW_COUNT).sorted().toArray();
+
+        assertThat(StoreFixture.visitCells(batch.getColumn(CITY), rows))
+            .isEqualTo(IntStream.of(rows).mapToObj(row -> batch.getValue(row, CITY)).toList());
+      }
+    }
+  }
+
+  private static StoreFixture loadTable() {
+    var fixture = new StoreFixture();
+    fixture.loadRows(
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> StoreFixture.createRow("k" + id, "zip", "city"))
+            .toList());
+    return fixture;
+  }
+
+  private static RowBatch openBatch(StoreFixture fixture) {
+    var _ = fixture.addMarker();
+    return fixture.store.openLive().getBatches().getFirst();
+  }
+
+  private static long sumHashes(RowBatch batch, CellHasher hasher) {
+    return IntStream.range(0, batch.getRowCount())
+        .mapToObj(row -> batch.getValue(row, CITY))
+        .filter(Objects::nonNull)
+        .mapToLong(value -> hasher.hashCell(value.getBytes(), 0, value.getLength()))
+        .sum();
   }
 }

@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -237,7 +238,14 @@ final class CounterComparison {
               table,
               counter,
               wholeTable.getSnapshot().getFirstRow(firstBatch));
-      steps.forEach(step -> step.accept(part));
+      // Each worker prepares other parts of the recheck, as their idle times differ in a real pass.
+      var random = new SplittableRandom(options.seed() + exchange.getWorkerIndex());
+      for (Consumer<Part> step : steps) {
+        step.accept(part);
+        if (counter.hasCountedRewrites() && random.nextInt(3) == 0) {
+          var _ = counter.tryPrepareRecheck();
+        }
+      }
       return part;
     });
     return cluster;
