@@ -47,6 +47,12 @@ final class GroupCounterPropertyTest {
     assertThat(indexedCount).isGreaterThan(listSeeds().count() / 2);
   }
 
+  /** One worker announces further values of a split group, and sends them before the same round. */
+  @Test
+  void searchWaitsForASplitGroupThatIsRewrittenBeforeTheFirstRound() {
+    assertThat(compareWithReference(125, CountPlan.INDEXED)).containsExactly(CountPlan.INDEXED);
+  }
+
   /**
    * A zero budget makes every slab spill, and gives each partition rounds of its own. With a small
    * one, the cell cache fills up during a call.

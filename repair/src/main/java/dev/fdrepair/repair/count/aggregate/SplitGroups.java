@@ -288,7 +288,8 @@ final class SplitGroups {
 
   /** Acts on the messages of a round. */
   void finishRound() {
-    remainingUpdateRoundCount = Math.max(0, remainingUpdateRoundCount - 1);
+    // The partial summaries wait for the announced values, even if those have come in this round.
+    remainingUpdateRoundCount = Math.max(0, remainingUpdateRoundCount - (expectsValues ? 0 : 1));
     if (remainingUpdateRoundCount > 1) {
       channel.getChannel().requestFollowUpRound();
     }
