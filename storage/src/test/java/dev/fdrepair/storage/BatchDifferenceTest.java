@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.segment.SegmentLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,8 +94,11 @@ final class BatchDifferenceTest {
     }
   }
 
+  /** Returns a table of one segment. */
   private static StoreFixture loadTable() {
-    var fixture = new StoreFixture();
+    var limits = new SegmentLimits(2 * ROW_COUNT, 1 << 24);
+    var fixture =
+        new StoreFixture(StoreFixture.SCHEMA, new StorageLimits(limits, limits, 10_000, 1 << 24));
     fixture.loadRows(
         IntStream.range(0, ROW_COUNT)
             .mapToObj(id -> StoreFixture.createRow("k" + id, "zip", "city"))
