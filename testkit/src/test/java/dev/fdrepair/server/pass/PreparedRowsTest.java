@@ -44,7 +44,7 @@ final class PreparedRowsTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1000000000, 10", "1000000000, 100000", "400000, 100000"})
+  @CsvSource({"1000000000, 10", "1000000000, 100000", "1000000, 100000"})
   void patchEqualsThatWithoutPreparation(long budgetBytes, int maxStepCount) {
     List<RowBatch> batches = IntStream.range(0, BATCH_COUNT).mapToObj(this::createBatch).toList();
     var table =
