@@ -1,10 +1,10 @@
 package dev.fdrepair.rpc.netty;
 
-import java.lang.management.ThreadMXBean;
 import com.google.common.collect.EvictingQueue;
 import dev.fdrepair.core.env.Scheduler;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -133,13 +133,10 @@ final class StallMonitor {
   }
 
   private static long getCollectionMillis() {
-    return COLLECTORS.stream()
-        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-        .sum();
+    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
   }
 
   private static long getThreadCpuMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(
-        THREADS.getCurrentThreadCpuTime());
+    return TimeUnit.NANOSECONDS.toMillis(THREADS.getCurrentThreadCpuTime());
   }
 }
