@@ -98,4 +98,4 @@ On 64 machines, writes waited up to 6.7 s during the index build, and reads at m
 every 6 MiB bounds a node's own dirty pages, but not those of storage that the machines share. One machine's disk then completed about 4 MB/s for 7 s, with a request outstanding throughout, and seven others stalled for about 1 to 2 s.
 
 A worker now pauses after each fsync for four times as long as that batch took, up to 2 s. A fixed rate was rejected, because it would be too high for a stalled disk. The save takes five times as long, which is
-about 4 s more in a build of 50 s, by arithmetic. **Its effect on the stall is not measured.**
+about 4 s more in a build of 50 s, by arithmetic. **Its effect on the stall is not measured.** The save later proved to take 13 to 21 s, and [the pauses have changed](index-build-time.md).

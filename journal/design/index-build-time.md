@@ -25,13 +25,16 @@ There were three causes:
 The warm-up pauses for every job. The pause follows only the fsync: four times its time, but at most 40 ms more than it, and at most 2 s. A fast disk therefore writes no faster than its fsyncs allow with the old factor, and a stalled one is
 still idle for half of the time.
 
-| Seconds, one run each on other machines | First build | Second build | Its save |
-|---|--:|--:|--:|
-| `703d3f02`, which saves nothing | 26 | | |
-| `3d878d91` | 74.0 | 39.8 | 13 |
-| `7aff034e` | 28.1 | 25.7 | 4.3 |
+| Seconds, one run each | Machines | First build | Second build | Its save | Slowest write in a build, ms |
+|---|---|--:|--:|--:|--:|
+| `703d3f02`, which saves nothing | A | 26 | | | |
+| `3d878d91` | B | 74.0 | 39.8 | 13 | 272 |
+| 0.3.0 | C | 96.2 | 34.5 | | 233 |
+| `7aff034e`, with `verify` before the first build | C | 28.1 | 25.7 | 4.3 | 127 |
+| A later commit | C | 37.9 | 25.8 | | 194 |
 
-The second build has no warm-up beside it, so its save shows the pauses' gain alone. In the last run, `verify` came between the pass and the first build, so the compactions had ended. That build's gain is therefore not only the warm-up's.
+The second build has no warm-up beside it, so it shows the pauses' gain alone. **A first build that directly follows its pass still takes longer than 26 s.** In the last run, the slowest machine was compacting the pass throughout the build,
+and its compiler was busy. `703d3f02` has not run on these machines.
 
 Two local nodes with 4 million rows, alternately, at a load average of 115 to 190. The background threads compete with other work there, so only the factor of the first build means anything.
 

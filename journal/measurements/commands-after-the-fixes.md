@@ -30,6 +30,15 @@ idle machine. There were two rounds, not three. A cell has the CPU-seconds of th
 The reads, writes and transactions are 4,800, 2,000 and 480 calls of `pgbench`. The last line is `AccessBenchmark` at 1,000 requests per second, through the Java client and pgjdbc. Single reads and writes took 5 to 18% more CPU time in all six pairs,
 on nodes whose code was still cold; the cause was not looked for. The dry run took 14% more. The largest gap is that of the queries.
 
+Three further pairs on the large table compared 0.3.0 with `95151923`, which has most of the later work on speed. These are the nodes' CPU-seconds, again with cold code.
+
+| | 0.3.0 | `95151923` |
+|---|---|---|
+| Point reads through SQL | 24.8, 17.1, 24.4 | 24.4, 17.3, 23.8 |
+| Point writes through SQL | 20.1, 14.0, 26.0 | 21.4, 15.1, 26.2 |
+| Transactions | 19.0, 13.2, 19.5 | 19.8, 15.0, 21.9 |
+| `load` of CSV; its client | 22.3, 20.1, 33.1; 10.1, 9.7, 12.4 | 20.6, 21.8, 33.1; 7.9, 8.1, 11.2 |
+
 ## Queries
 
 The table omits the CPU time of the [engine's process](../design/engine-process.md). The 24 queries took 23.3 and 17.3 s against 17.0 and 12.7 s on the large table, and 9.0 and 12.7 s against 6.6 and 7.6 s on the small one. Nearly all of that is cold code.
