@@ -49,6 +49,19 @@ The last two rows had a round trip of 2 ms and saturated cores, at a load averag
 **Costs.** Each replica keeps a thread. The first frame of a burst gets a packet of its own, and a faster node batches less: in two of those saturated runs the new nodes sent 6 and 11% *more* packets.
 Frames that are under 1 ms apart, on one connection or from one thread, still go through the event loop, which combines them. So do those of background threads, which must not hold a lock that the event loop needs.
 
+## On 64 machines
+
+One run of each build, in this order within 40 minutes, with 3,200 writes/s and 800 reads/s from one client. The builds also differ in their jobs. CPU time and packets are the nodes' means over 18 s before each merge.
+
+| | Request threads, % of a core | Packets/s | Write p50 and p99 by day, ms | ... in the pass |
+|---|--:|--:|--:|--:|
+| `7aff034e`: the first three changes, without the limit per thread | 8.8 | 260 | 10.6, 27 | 9.3, 35 |
+| 0.3.0 | 10.0, 10.2 | 271, 304 | 6.9, 17 | 8.4, 37 |
+| **`7bcbdc2e`: all changes** | **8.8, 8.9** | **257, 273** | **5.6, 20** | **6.5, 31** |
+
+**The first build's latency was a regression, whose cause is not proven.** Reads and writes were equally late, and the leaders sent no more packets, as hedges would have made them. So the delay was probably on the client's side.
+It was gone with the limit per thread. But the reads' thread was far from busy, so a stall of the client's machine would explain it too. The p99 by day is 3 ms above that of 0.3.0, in a window of 10 s.
+
 ## Wrong guesses
 
 - **That a quiet connection was reason enough for a direct write.** A client thread that sent 4,000 calls/s to 32 nodes then made all of their system calls, at 64 µs per call instead of 39. With the limit per thread it takes 40.
