@@ -75,7 +75,7 @@ Three were still warming up, which discarded the verdict: slow machines are the 
 and the divisor is the number of shards that the node has processed.
 
 That gained nothing in the next run, at `7aff034e`. Its slowest machine had factors of 3.7 and 2.6 during its warm-up, and got its verdict only after the nightly pass. The others stayed below 2.25, where
-[the placement](placement-by-availability.md#slow-cores) must find them.
+[the placement](placement-by-availability.md#slow-cores) must find them. In the run after it, one node got a verdict before the first night and one before the second.
 
 ## Measured
 

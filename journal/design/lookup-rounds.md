@@ -10,21 +10,23 @@ and a small round 20 to 40 ms.
 
 ## Changes
 
-**Lookups take rounds from 33 workers,** instead of 257, until 32 keys per worker are left. These are single runs on different sets of 64 machines, and the second has other changes too, so the table does not give this
+**Lookups take rounds from 33 workers,** instead of 257, until 32 keys per worker are left. These are single runs on different sets of 64 machines, and the later ones have other changes too, so the table does not give this
 change's own gain.
 
-| Step | Before, s | At `7aff034e`, s | Rounds then |
-|---|--:|--:|--:|
-| Statistics | 0.7 | 1.0 | 4 |
-| [Retraction check](witness-probe.md) | 2.9 | 1.8 | 7 |
-| `unambiguous` | 4.8 | 4.7 | 22 |
-| `count0` | 1.8 | 1.5 | 4 |
-| `support0` | 0.5 | 0.3 | 3 |
-| `search0` | 3.8 | 2.3 | 21 |
-| Later steps | 1.4 | 1.7 | 52 |
-| Direct calls of the median node in `unambiguous` and `search0` | 2,896 | 28 | |
+| Step | Before, night 2, s | At `7aff034e`, night 1, s | Its rounds | With all changes below: night 1; 2 |
+|---|--:|--:|--:|--:|
+| Statistics | 0.7 | 1.0 | 4 | 1.0; 0.7 |
+| [Retraction check](witness-probe.md) | 2.9 | 1.8 | 7 | 2.0; 1.9 |
+| `unambiguous` | 4.8 | 4.7 | 22 | 3.8; 3.1 |
+| `count0` | 1.8 | 1.5 | 4 | 1.5; 1.2 |
+| `support0` | 0.5 | 0.3 | 3 | 0.4; 0.4 |
+| `search0` | 3.8 | 2.3 | 21 | 2.8; 2.1 |
+| Later steps | 1.4 | 1.7 | 52 | 1.8; 1.2 |
+| **Inference** | 16 | 13.3 | 113 | 13.4; 10.6 |
 
-**The rows with long chains start first.** In that run, `unambiguous` was one round of 3.5 s, in which all searches ran, and then 21 rounds of 1.2 s with almost no work. Only 3% of the rows need a lookup at all,
+The median node's direct calls in `unambiguous` and `search0` fell from 2,896 to 28.
+
+**The rows with long chains start first.** At `7aff034e`, `unambiguous` was one round of 3.5 s, in which all searches ran, and then 21 rounds of 1.2 s with almost no work. Only 3% of the rows need a lookup at all,
 and the number of a row's minority cells predicts which:
 
 | 39,800 minority rows of 4 million `insurer` rows | Share of the searches' time | Rows by the batches that they need: 1, 2, 3, ... |
@@ -34,6 +36,7 @@ and the number of a row's minority cells predicts which:
 
 So the rows with at most two minority cells, with a history or not, run while the worker waits in the first four batches of the others, and join the fifth. With four workers and 3 million rows, the rounds after the last task fell from 21 to 11, and the pass has
 74 rounds instead of 72. The digests were equal. It applies from 8,192 minority rows per worker, if lookups take rounds.
+On 64 machines, the rounds after the last task then took 0.7 and 0.4 s instead of 1.2 s. The slowest node waits only in the 0.7 s of the first four batches, so that bounds the gain, which has **not been measured on its own** there.
 
 **Three rules of the clear repairs test counts before values,** which saves 2% of the inference's CPU time.
 
@@ -50,7 +53,7 @@ So the rows with at most two minority cells, with a history or not, run while th
 
 ## What stands in the way
 
-- **The slowest machine.** In the run above, the sum of the rounds' medians is 4.3 s, and that of their maxima 11.3 s. A node that adopts a third worker takes 1.5 to 1.75 times the median, so even a perfect placement
-  leaves an estimated 8.5 s.
+- **The slowest machine.** In the last night above, the sum of the rounds' medians is 2.7 s, without the work during waits, and that of their maxima 8.7 s. The three busiest nodes were busy for 9.7 to 10.6 s in the pass, and
+  four that had adopted a third worker for 9.1 to 9.5 s, against a median of about 6 s. So a better placement of whole workers has little left to gain.
 - **A flat profile.** The clear repairs take 40% of the CPU time, in four equal parts: reading, evaluation, search and outcome. The searches with lookups take 12%, `count0` 10%, the statistics 8% and the collector 8%.
-- **The late iterations** are 50 rounds of 12 to 60 ms for a few rows. Each follows a rewrite of the one before.
+- **The late iterations** are 30 to 55 rounds of 12 to 60 ms for a few rows. Each follows a rewrite of the one before.
