@@ -139,8 +139,8 @@ public final class CompactionStep implements BackgroundJob.Step {
   }
 
   /**
-   * A node's compactions run one after another, each on all cores. A slow node then finishes the
-   * first one itself, while a follower hedges the second.
+   * A node's sweeps run one after another, each on all cores. A slow node then finishes the first
+   * one itself, while a follower hedges the second.
    */
   private void awaitSlot(CompletableFuture<?> end) {
     int segmentCount;
@@ -163,7 +163,7 @@ public final class CompactionStep implements BackgroundJob.Step {
   /**
    * Returns nothing if another compaction has replaced that of {@code beginPosition}.
    *
-   * @param onSweepEnd runs when the remaining steps need only one core
+   * @param onSweepEnd runs when the remaining steps leave a core idle
    */
   private Optional<Output> compactInput(
       long beginPosition, SweepMonitor monitor, List<String> newFileNames, Runnable onSweepEnd) {
@@ -252,9 +252,12 @@ public final class CompactionStep implements BackgroundJob.Step {
         span.setField("rows", countKeys(input));
         compacted =
             Compactor.compactLayers(
-                files.withSweepMonitor(monitor), input, newFileNames, this::hasWriteBacklog);
+                files.withSweepMonitor(monitor),
+                input,
+                newFileNames,
+                this::hasWriteBacklog,
+                onSweepEnd);
       }
-      onSweepEnd.run();
       try (var _ = startSpan("record")) {
         changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
       }

@@ -75,13 +75,16 @@ final class Compactor {
    * @param newFileNames a thread-safe list that receives the name of each file written, even if the
    *     compaction fails
    * @param hasWriteBacklog whether later writes wait for the next compaction
+   * @param onSweepEnd runs before the files are written, which takes one core for half of the time
    */
   static SegmentList compactLayers(
       TableFiles files,
       LayerStack layers,
       List<String> newFileNames,
-      BooleanSupplier hasWriteBacklog) {
+      BooleanSupplier hasWriteBacklog,
+      Runnable onSweepEnd) {
     SegmentList merged = layers.mergeLayers(files);
+    onSweepEnd.run();
     var compactor = new Compactor(files, merged, newFileNames);
     boolean hasLargePatch = compactor.hasLargePatch(layers);
     compactor.rewriteSegments(() -> hasLargePatch && !hasWriteBacklog.getAsBoolean());
