@@ -32,3 +32,17 @@ Wrong guess: that busy loops on its core would slow a node in proportion to thei
 half of it. For the same reason, the nice values of a node do not protect the requests of another node on the same cores.
 
 The slow node still reads its own part of each feed, and encodes and counts its shards' rows. On 400 machines it finished sending after 66 s, and the median node after 38.
+
+## One compaction at a time
+
+On 64 machines the median node swept its two shards in 4.5 s, and the slowest four in 9 to 12.5 s. They swept both at once, so a hedge of one shard gained nothing, and a follower offered the time of two shards for a hedge of one.
+Hedges took 2.5 to 3.7 s, and yet some slow shards got none.
+
+A node now sweeps one shard at a time on both cores, if the shard has enough segments for that. A slow node finishes the first in half of the time. The second is still waiting when a follower offers, and is then expected to take as long as it has waited.
+Offers are repeated every 100 ms instead of 500.
+
+Pausing a hedged sweep would end at about the same time by calculation, but a merge may not wait while it holds its locks.
+
+At `7bcbdc2e` on 64 machines, this step took 8.5 and 11 s, against 10 to 12.5 s on others before. The slow nodes needed 8 s. The 11 s were those of a node that had taken over a third shard.
+
+**The median node became slower:** 5.4 and 5.7 s instead of 4.3 to 5.1, because writing the files leaves a core idle for half of its time. The next sweep therefore now starts when the last one has ended, beside the writing of its files.

@@ -44,3 +44,21 @@ A higher priority for the loads' threads was not tried.
 - The scheduler's groups, which make a nice value void between the sessions of local nodes. One session for all was no better.
 - Copying the surviving row blocks, or faulting in fresh heap for them. Neither a smaller young generation nor a pre-touched heap helped.
 - Wake-up latency. A chain of five processes beside six busy ones had a p99 of 5 to 7 ms. A longer time slice for the busy ones gave 3 to 7 ms.
+
+## Shorter time slices
+
+Linux lets a running thread finish its slice whatever its nice value, unless the waking thread has a shorter one. A node now asks for 0.3 ms for all threads but its background tasks and compilers, which takes Linux 6.12.
+
+Three nodes on four cores merged 18 nights under 250 writes/s. A script changed their threads' settings every 400 ms, so all variants had the same load, which included other work on those cores. Each cell has two such runs.
+
+| Variant | Write p50, ms | p90 | p99 |
+|---|---|---|---|
+| Default | 24.9, 25.4 | 70, 69 | 149, 189 |
+| **Short slices** (chosen) | 22.1, 21.0 | 68, 66 | 162, 158 |
+| ... and the compilers at a nice value of 10 | 18.9, 18.8 | 58, 56 | 155, 118 |
+| Only the compilers at 10 | 21.5 | 59 | 163 |
+| Slices of 0.1 ms, and of 0.7 ms for background tasks | 22.6 | 69 | 143 |
+
+**The median fell by a seventh, and the p99 did not clearly fall.** Its writes wait for collections, which took up to 60 ms on the saturated cores, after up to 60 ms for reaching the safepoint. The compilers keep their priority, because an overloaded node needs them.
+
+Wrong conclusion: with one variant per night, short slices seemed to halve the p99. The machine's other load had fallen meanwhile.
