@@ -10,6 +10,8 @@ import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,14 +75,18 @@ class IndexCopyTest extends IndexedTableFixture {
     assertThat(listRowLists()).isEqualTo(builtLists);
   }
 
+  /** The loss follows {@code percent} of the messages that a dry run of the same pass sends. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 60, 200, 400})
-  void nodeThatIsLostDuringAPassChangesNoRewrite(int messageCount) {
+  @ValueSource(ints = {0, 15, 50, 95})
+  void nodeThatIsLostDuringAPassChangesNoRewrite(int percent) {
     startIndexedTable(new ClusterFixture(1, 6));
     loadRows(0, ROW_COUNT);
     List<List<Object>> expected = describeRewrites(runDryRun(OPTIONS.toBuilder().setFull(true)));
     int lostNode = findFollowerNode();
-    int[] remainingCount = {messageCount};
+    List<String> methods = new ArrayList<>();
+    fixture.simulation.getNetwork().setRequestListener(methods::add);
+    var _ = runDryRun(INDEXED_OPTIONS.toBuilder());
+    int[] remainingCount = {1 + Collections.frequency(methods, "exchange.deliver") * percent / 100};
     fixture
         .simulation
         .getNetwork()
