@@ -1,5 +1,7 @@
 # The exchange between workers
 
+[fixed-cost-of-a-job.md](fixed-cost-of-a-job.md) has the later changes to the messages and the connections.
+
 ## Problem
 
 A pass has about 180 collective rounds, and most carry a few bytes per pair of workers. Sent directly,

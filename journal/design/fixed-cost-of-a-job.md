@@ -28,6 +28,22 @@ The figures are the simulator's at 400 nodes, for that pass. Each row includes t
 
 Of the remaining bytes, 3.9 MB are the table's 80,000 tuples and their replies, three times over. With 100 rewrites, the first pass of a cold cluster went from 121 MB over 16,100 connections to 16 MB over 1,400.
 
+### On real nodes
+
+36 nodes with TLS and without the optimizing compiler shared four cores of a machine whose load average was 77 to 146. The table had 1,200 clean rows, so that it was sparse as well. The builds are one commit with and without these changes, and alternated as new clusters.
+Each cell has three clusters. The later passes are the median of seven.
+
+| | First pass, s | Later passes, s | Rounds | KB |
+|---|---|---|--:|--:|
+| Without | 19.1, 13.7, 12.4 | 2.75, 2.38, 2.36 | 22 | 675 |
+| With | 11.8, 13.0, 9.7 | 1.70, 1.57, 1.87 | 9 | 84 |
+
+That is 1.3 to 1.6 times as fast. The costs that grew with the square of the nodes are small at 36, so this says little about 400.
+
+A first and an indexed nightly pass over 3.4 million insurer rows on four nodes had the same rewrite logs in both builds. 240 new seeds of the simulator passed, as did 60 passes on 36 simulated nodes with a fault during the delegates' calls.
+
+Two fault tests began their fault at a fixed message, which the shorter passes no longer sent. `BrokenLinkTest` now uses two earlier ones, and `IndexCopyTest` shares of a dry run's messages.
+
 ### Runs instead of a broadcast call
 
 A follow-up flag, a split group's summary and the table's sample are the same bytes for every receiver. An explicit broadcast would have changed every exchange and its callers. `PayloadBundle` instead merges equal
@@ -68,6 +84,9 @@ sends to them directly, instead of making all workers send 38 bundles. Both are 
 
 Little, on 64 machines. In a pass of 28.2 s there, the snapshot, the prepare step, the commit and the controller's records took 0.41 s, and a round without work about 12 ms. The transfers after each round's slowest node added up to 2.4 s. Half of that was in five
 rounds of 4 to 18 MB per node, which a slow node must compress and encrypt.
+
+With these changes and the others of 0.3.1, a pass of 17.7 s on other machines had 2.2 s of transfers: 0.9 s in 7 direct rounds, 0.6 s in 27 with bundles, and 0.7 s in 78 of hubs alone. Its timeline has 3.1 s of late starts, but the machines' clocks
+differed by up to 125 ms, which inflates that figure. After subtracting each node's offset, the last node left a round 1.2 s after the median one in all.
 
 | Not built | Estimate |
 |---|---|
