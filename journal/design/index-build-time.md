@@ -31,7 +31,7 @@ still idle for half of the time.
 | `3d878d91` | B | 74.0 | 39.8 | 13 | 272 |
 | 0.3.0 | C | 96.2 | 34.5 | | 233 |
 | `7aff034e`, with `verify` before the first build | C | 28.1 | 25.7 | 4.3 | 127 |
-| A later commit | C | 37.9 | 25.8 | | 194 |
+| `7bcbdc2e` | C | 37.9 | 25.8 | | 194 |
 
 The second build has no warm-up beside it, so it shows the pauses' gain alone. **A first build that directly follows its pass still takes longer than 26 s.** In the last run, the slowest machine was compacting the pass throughout the build,
 and its compiler was busy. `703d3f02` has not run on these machines.
