@@ -40,3 +40,18 @@ shell expands `c-*.csv`.
 **Cost.** `c-10.csv c-9.csv` can no longer be passed in that order if they differ in a key's row. Until `finalize`, such files load in the likelier order.
 
 **Test.** `AmbiguousFileTest`.
+
+## Four gaps in that check
+
+The tester of that fix loaded the older row last, with exit code 0, in four ways. Each rule had demanded something of all names.
+
+| Input | Cause | Now |
+|---|---|---|
+| `changes-*.csv` under `en_US.UTF-8` | That locale ignores punctuation, so `c-10 c-1` passed for the user's choice | Arguments that differ only in digits are also compared without punctuation |
+| `snapshot.csv changes-*.csv` | All arguments had to be in the order of text | Each run of arguments is checked |
+| `region1_31-12-2026.csv` | Any number before a date hid it | Only a year does |
+| `0-snapshot.csv` beside `2026-Mar.csv` and `2026-Apr.csv` | All names had to have a month | The names with one are ordered among themselves |
+
+**Cost.** Names with a two-digit year and a time between 19:00 and 20:59, such as `26-12-31-2030`, can now be refused if they differ in a key's row.
+
+**Test.** `AmbiguousFileTest.refusesAShellsOrderInAnyLocaleAndBesideOtherArguments` and `refusesDatesAfterANumberAndMonthsBesideOtherNames`.

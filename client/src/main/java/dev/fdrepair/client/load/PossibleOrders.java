@@ -1,18 +1,19 @@
 package dev.fdrepair.client.load;
 
-import com.google.common.collect.Comparators;
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.client.load.proto.LoadPlan.FileRanks;
 import dev.fdrepair.client.load.proto.SourceFile;
 import java.time.Month;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -24,8 +25,14 @@ import java.util.stream.IntStream;
  * depends on the choice among them.
  */
 final class PossibleOrders {
+  /** After a year, such digits are a month, a day and a time instead. */
   private static final Pattern YEAR_LAST_DATE =
-      Pattern.compile("(?<!\\d[-._]?)(\\d\\d?)([-._])(\\d\\d?)\\2((?:19|20)\\d\\d)(?!\\d)");
+      Pattern.compile(
+          "(?<!\\d|(?:19|20)\\d\\d[-._])(\\d\\d?)([-._])(\\d\\d?)\\2((?:19|20)\\d\\d)(?!\\d)");
+
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher PUNCTUATION =
+      CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
   private static final int MONTH_ABBREVIATION_LENGTH = 3;
 
   /** An English month, after an optional day and before an optional day and year. */
@@ -51,12 +58,10 @@ final class PossibleOrders {
       filesByArgument.computeIfAbsent(argument, _ -> new ArrayList<>()).add(file);
     }
     List<String> arguments = List.copyOf(filesByArgument.keySet());
-    // A shell expands a pattern in the order of text. Any other order is the user's choice.
-    boolean canBeExpanded = Comparators.isInOrder(arguments, Comparator.naturalOrder());
     List<FileRanks> orders = new ArrayList<>();
     for (Sorter sorter : listSorters()) {
       List<Integer> argumentOrder =
-          canBeExpanded && !orders.isEmpty() ? sorter.apply(arguments) : listIndexes(arguments);
+          orders.isEmpty() ? listIndexes(arguments) : sortExpansions(arguments, sorter);
       int[] ranks = new int[files.size()];
       int rank = 0;
       for (int argument : argumentOrder) {
@@ -70,6 +75,29 @@ final class PossibleOrders {
     }
     List<FileRanks> distinctOrders = orders.stream().distinct().toList();
     return distinctOrders.size() > 1 ? distinctOrders : List.of();
+  }
+
+  /**
+   * Sorts each run of arguments that a shell can have made. Any other order is the user's choice.
+   */
+  private static List<Integer> sortExpansions(List<String> arguments, Sorter sorter) {
+    List<Integer> order = new ArrayList<>();
+    for (int end = 1; end <= arguments.size(); end++) {
+      if (end == arguments.size() || !canBeExpanded(arguments.get(end - 1), arguments.get(end))) {
+        int start = order.size();
+        sorter.apply(arguments.subList(start, end)).forEach(index -> order.add(start + index));
+      }
+    }
+    return order;
+  }
+
+  /**
+   * A shell expands a pattern in the order of text, which most locales compare without punctuation.
+   */
+  private static boolean canBeExpanded(String previous, String next) {
+    return previous.compareTo(next) < 0
+        || (DIGITS.removeFrom(previous).equals(DIGITS.removeFrom(next))
+            && PUNCTUATION.removeFrom(previous).compareTo(PUNCTUATION.removeFrom(next)) <= 0);
   }
 
   /** The first one is that of the load. */
@@ -93,13 +121,20 @@ final class PossibleOrders {
     return sortRewritten(names, name -> YEAR_LAST_DATE.matcher(name).replaceAll(replacement));
   }
 
-  /** In only some names, a word such as "mar" or "dec" is chance. */
+  /** A word such as "mar" or "dec" can be chance, so the names without one keep their ranks. */
   private static List<Integer> sortByMonth(List<String> names) {
-    return sortRewritten(
-        names,
-        names.stream().allMatch(DATE_WITH_MONTH_NAME.asPredicate())
-            ? name -> DATE_WITH_MONTH_NAME.matcher(name).replaceAll(PossibleOrders::formatYearFirst)
-            : UnaryOperator.identity());
+    Predicate<Integer> hasMonth = index -> DATE_WITH_MONTH_NAME.matcher(names.get(index)).find();
+    Iterator<Integer> datedIndexes =
+        sortRewritten(
+                names,
+                name ->
+                    DATE_WITH_MONTH_NAME.matcher(name).replaceAll(PossibleOrders::formatYearFirst))
+            .stream()
+            .filter(hasMonth)
+            .iterator();
+    return sortRewritten(names, UnaryOperator.identity()).stream()
+        .map(index -> hasMonth.test(index) ? datedIndexes.next() : index)
+        .toList();
   }
 
   private static String formatYearFirst(MatchResult date) {

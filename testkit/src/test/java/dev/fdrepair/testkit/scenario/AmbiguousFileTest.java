@@ -62,6 +62,7 @@ class AmbiguousFileTest {
             "2027-01-10_083015 2027-01-10_0900",
             "1767225600.123456 1767225600.5",
             "c_01-30-2027 c_01-31-2027 c_02-01-2027",
+            "c-2026-12-30-2030 c-2026-12-31-1930",
             "2027-01-31_may 2027-02-01_april")) {
       List<Path> files = writeVersions(names);
 
@@ -88,6 +89,47 @@ class AmbiguousFileTest {
     List<Path> files = writeVersions("c-9 c-10");
 
     assertThatThrownBy(() -> loadFiles(REQUEST, files.reversed())).hasMessageContaining(UNORDERED);
+  }
+
+  @Test
+  void refusesAShellsOrderInAnyLocaleAndBesideOtherArguments() throws IOException {
+    for (String names : List.of("c-10 c-1 c-2", "snapshot c-1 c-10 c-2", "c-1 c-10 c-2 added")) {
+      List<Path> files = writeVersions(names);
+
+      assertThatThrownBy(() -> loadFiles(REQUEST, files)).as(names).hasMessageContaining(UNORDERED);
+    }
+  }
+
+  @Test
+  void keepsTheOrderOfArgumentsThatNoShellMakes() throws IOException {
+    for (String names :
+        List.of(
+            "snapshot c-1 c-9 c-10 c-11",
+            "c-3 c-2 c-1",
+            "full Updates",
+            "Jan Feb Mar Apr May Jun",
+            "30-12-2026 31-12-2026 01-01-2027 02-01-2027")) {
+      List<Path> files = writeVersions(names);
+
+      loadFiles(REQUEST, files);
+
+      assertThat(readSource()).isEqualTo(files.getLast().toString());
+    }
+  }
+
+  @Test
+  void refusesDatesAfterANumberAndMonthsBesideOtherNames() throws IOException {
+    for (String names :
+        List.of(
+            "region1_31-12-2026 region1_01-01-2027",
+            "db-12-31.12.2026 db-12-01.01.2027",
+            "0-snapshot 2026-Mar 2026-Apr")) {
+      Path directory = writeVersions(names).getFirst().getParent();
+
+      assertThatThrownBy(() -> loadFiles(REQUEST, List.of(directory)))
+          .as(names)
+          .hasMessageContaining(UNORDERED);
+    }
   }
 
   @Test
