@@ -40,15 +40,27 @@ The same two comparisons, by the profile's part. No format or message changed.
 | The cache stores each cell's hash, so a fingerprint is a sum | Sending the changes | 247, 362 | 212, 277 |
 | | Sending the rewrites | 192, 227 | 160, 207 |
 | A resolver prefetches the groups of 64 messages | Applying the changes | 247, 324 | 199, 256 |
-| The index is probed by partition | Probes | 110, 178 | 120, 177 |
 | The entries of 64 selections are prefetched | Selections | 61, 79 | 60, 73 |
 
-The last two gain nothing here. They aim at a large cluster, where a worker's index is several times as large and nearly every selection is remote.
+The last gains nothing here, where few selections are remote.
+
+### On 64 machines
+
+One second night each, on different machines, so the hosts' speed differs too. `7bcbdc2e` has these changes except for the shared cells, and changes to the inference that also reduce the selections.
+
+| | Before | `7bcbdc2e` |
+|---|--:|--:|
+| Difference: seconds; the median node's CPU-seconds, with its waiting | 2.4; 1.6 | 1.4; 1.1 |
+| Count | 5.4; 2.1 | 3.2; 1.9 |
+| CPU milliseconds for comparing and checking | 1,070 | 550 |
+| ... for sending the changes | 680 | 450 |
+| ... for the selections | 250 | 130 |
 
 ## Failures and wrong guesses
 
 - **Storing the hashes first made the encoding slower:** it took two fifths of the sender's time instead of one. The cells doubled in size, and the first version also dropped the cursor's prefetch. Sharing equal cells won that back.
-- **Probing by partition moved the misses.** The searches fell from 117 to 93 ms, and the groups, which were now visited in random order, rose from 71 to 133. They are prefetched now.
+- **Probing by partition moved the misses.** The searches fell from 117 to 93 ms, and the groups, which were now visited in random order, rose from 71 to 133. With a prefetch of
+  those, the probes took 120 and 177 ms instead of 110 and 178. Without it, they took 255 instead of 260 on 64 machines. Removed; `39e80717` has it.
 - **A summary that scans for a column's first three values before it sorts** took 190 ms instead of 186. Removed.
 - **The first version had a race.** One thread could empty a full cache between another's two calls. The property test found it.
 - **A longer run of that test found [an older bug](../bugs/split-group-searched-early.md).**

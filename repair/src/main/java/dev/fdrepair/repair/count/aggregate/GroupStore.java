@@ -119,22 +119,6 @@ final class GroupStore {
     prefetchedSum += sum;
   }
 
-  /** Brings the first {@code count} of {@code groups} into the CPU cache, with one variant each. */
-  void prefetchVariants(int[] groups, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += getRecord(groups[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      sum += getFirstVariant(groups[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      int variant = getFirstVariant(groups[i]);
-      sum += variant == NONE ? 0 : records.getInt(variant, valuesField);
-    }
-    prefetchedSum += sum;
-  }
-
   /** Adds {@code aggregate} to the variant with {@code encodedValues}, and returns that variant. */
   @CanIgnoreReturnValue
   int addAggregate(int group, ByteSlice encodedValues, long[] aggregate) {
