@@ -30,6 +30,16 @@ Of the remaining bytes, 3.9 MB are the table's 80,000 tuples and their replies, 
 
 ### On real nodes
 
+400 nodes on 50 two-core machines ran eight such passes with each build. The newer one also has the other changes of 0.3.1.
+
+| | First pass, s | Later passes, s | Rounds | MB |
+|---|--:|---|--:|--:|
+| 0.3.0 | 20.0 | 4.6, 3.8, 3.9, 4.0, 4.0, 3.9, 3.3 | 25 | 95 |
+| `6a789189` | 3.9 | 2.5, 1.6, 1.2, 1.5, 1.4, 1.5, 1.6 | 10 | 5.2 |
+
+**The goal of a tenth of the bytes is met, and that of a fifth of the time is missed:** the medians differ 2.6 times. Only the first pass gains 5 times. In the last pass, the three Raft steps took 0.47 s and the ten rounds 1.0 s, whereas a fifth
+would be 0.8 s in all. We had expected about 50 ms per round, and they took 100 ms. How much of that is the network, and how much the interpreter on shared cores, was not measured.
+
 36 nodes with TLS and without the optimizing compiler shared four cores of a machine whose load average was 77 to 146. The table had 1,200 clean rows, so that it was sparse as well. The builds are one commit with and without these changes, and alternated as new clusters.
 Each cell has three clusters. The later passes are the median of seven.
 
@@ -38,7 +48,7 @@ Each cell has three clusters. The later passes are the median of seven.
 | Without | 19.1, 13.7, 12.4 | 2.75, 2.38, 2.36 | 22 | 675 |
 | With | 11.8, 13.0, 9.7 | 1.70, 1.57, 1.87 | 9 | 84 |
 
-That is 1.3 to 1.6 times as fast. The costs that grew with the square of the nodes are small at 36, so this says little about 400.
+That is 1.3 to 1.6 times as fast. The costs that grew with the square of the nodes are small at 36.
 
 A first and an indexed nightly pass over 3.4 million insurer rows on four nodes had the same rewrite logs in both builds. 240 new seeds of the simulator passed, as did 60 passes on 36 simulated nodes with a fault during the delegates' calls.
 
