@@ -40,7 +40,7 @@ Of the remaining bytes, 3.9 MB are the table's 80,000 tuples and their replies, 
 **The goal of a tenth of the bytes is met, and that of a fifth of the time is missed:** the medians differ 2.6 times. Only the first pass gains 5 times. In the last pass, the three Raft steps took 0.47 s and the ten rounds 1.0 s, whereas a fifth
 would be 0.8 s in all. We had expected about 50 ms per round, and they took 100 ms. How much of that is the network, and how much the interpreter on shared cores, was not measured.
 
-36 nodes with TLS and without the optimizing compiler shared four cores of a machine whose load average was 77 to 146. The table had 1,200 clean rows, so that it was sparse as well. The builds are one commit with and without these changes, and alternated as new clusters.
+36 nodes with TLS and without the optimizing compiler shared four cores of a machine whose load average was 77 to 146. By mistake, two or three simulator processes ran on the same cores throughout. The table had 1,200 clean rows, so that it was sparse as well. The builds are one commit with and without these changes, and alternated as new clusters.
 Each cell has three clusters. The later passes are the median of seven.
 
 | | First pass, s | Later passes, s | Rounds | KB |
@@ -50,7 +50,7 @@ Each cell has three clusters. The later passes are the median of seven.
 
 That is 1.3 to 1.6 times as fast. The costs that grew with the square of the nodes are small at 36.
 
-A first and an indexed nightly pass over 3.4 million insurer rows on four nodes had the same rewrite logs in both builds. 240 new seeds of the simulator passed, as did 60 passes on 36 simulated nodes with a fault during the delegates' calls.
+A first and an indexed nightly pass over 3.4 million insurer rows on four nodes had the same rewrite logs in both builds. 352 new seeds of the simulator passed, one of them (731088) only in a rerun: on the busy cores it had exceeded the limit of 300 s, and then took 190 s. On 36 simulated nodes, 60 passes survived a fault during the delegates' calls.
 
 Two fault tests began their fault at a fixed message, which the shorter passes no longer sent. `BrokenLinkTest` now uses two earlier ones, and `IndexCopyTest` shares of a dry run's messages.
 
