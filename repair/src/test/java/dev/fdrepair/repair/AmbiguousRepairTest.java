@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The wrong repairs whose tables equal those of right ones in {@link SelectedValueTest}. Each must
- * reach the review.
+ * The wrong repairs whose tables equal those of right ones in {@link SelectedValueTest}. Those of a
+ * directive must reach the review.
  */
 class AmbiguousRepairTest {
   private static final String LATEST = "prefer latest day for email, phone, street, zip";
@@ -101,6 +101,26 @@ class AmbiguousRepairTest {
     expectFailure(
         "example.com",
         () -> assertThat(customers.table.getCell(row, "email")).isEqualTo("ann.lee7@example.co"));
+  }
+
+  @Test
+  void editedWrongPhoneBesideANewEmailMovesNoCustomer() {
+    createTable("");
+    Map<String, String> owner = with(drawCustomer(), "street", "9 Cove St");
+    Map<String, String> record = drawCustomer();
+    customers.addRows(2, owner);
+    int row = customers.addRows(3, record).getFirst();
+    customers.table.runPass();
+    String email = getCell(drawCustomer(), "email");
+    customers.writeCells(CellOrigin.EDIT, row, "phone", getCell(owner, "phone"), "email", email);
+
+    customers.table.runPass();
+
+    expectFailure(
+        "9 Cove St",
+        () ->
+            assertThat(customers.table.getCell(row, "street"))
+                .isEqualTo(getCell(record, "street")));
   }
 
   private void createTable(String directive) {

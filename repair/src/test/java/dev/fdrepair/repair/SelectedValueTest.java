@@ -35,6 +35,7 @@ class SelectedValueTest {
   @CsvSource({
     "street, 17 Garcordal Ave, 17 Garcqrdal Ave",
     "street, 17 Garcordal Ave, 17 Garcordal Avr",
+    "street, 17 Garcordal Ave, 17 Qarcordal Ave",
     "street, 17 Garcordal Ave, 17 GARCORDAL AVE",
     "street, 17 Garcordal Ave, 17 Garcor",
     "email, ann.lee7@example.com, ann.lee7@examgle.com",
@@ -735,6 +736,82 @@ class SelectedValueTest {
     customers.table.runPass();
 
     recordsByRows.forEach(this::assertRecord);
+  }
+
+  @Test
+  void trustedInitialLosesToTheNameInTheEmail() {
+    createTable(TRUST);
+    Map<String, String> record =
+        with(drawOldCustomer(), "first", "Mary", "email", "mary.lee7@example.com");
+    List<Integer> rows = customers.addRows(2, record);
+    customers.addRows(1, with(record, "feed", "HQ", "first", "Nary"));
+
+    customers.table.runPass();
+
+    assertRecord(rows, record);
+  }
+
+  @Test
+  void newestNationalIdOfARelativeLoses() {
+    var table =
+        new VersionedTable(
+            "customer number house day",
+            "customer -> number, house",
+            "prefer latest day for number");
+    table.addRows(
+        1200,
+        row ->
+            "C%d %d H%d 2026-03-01".formatted(row / 2, 100_000_000 + row / 2 * 1_234_577, row / 4));
+    table.runPass();
+    table.writeCells(
+        CellOrigin.LOAD, 1, "number=" + table.getCell(2, "number") + " day=2027-01-02");
+
+    table.runPass();
+
+    assertThat(table.getCell(1, "number")).isEqualTo("100000000");
+  }
+
+  @Test
+  void newEmailConfirmsNoWrongZip() {
+    createTable(TRUST);
+    customers.table.setRules(CUSTOMER_RULE, "zip -> city", TRUST);
+    customers.addRows(30, with(drawOldCustomer(), "zip", "80110", "city", "Oldham"));
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = customers.addRows(2, record);
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ")));
+    customers.table.runPass();
+    writeRecord(rows.getLast(), with(record, "email", "jo.kim12@example.com", "zip", "80110"));
+
+    customers.table.runPass();
+
+    assertThat(customers.table.getCell(rows.getLast(), "zip")).isEqualTo(getCell(record, "zip"));
+  }
+
+  @Test
+  void trustedInsertWithANewEmailAndAWrongPhoneMovesNoHousehold() {
+    createTable(TRUST);
+    customers.table.setRules(
+        "customer -> first, last, birth, email, phone",
+        "phone -> street, zip",
+        "zip -> city",
+        TRUST);
+    Map<List<Integer>, Map<String, String>> ownersByRows = new LinkedHashMap<>();
+    List<Map<String, String>> inserts = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      Map<String, String> owner = drawOldCustomer();
+      Map<String, String> record = drawOldCustomer();
+      ownersByRows.put(customers.addRows(1 + index % 2, owner), owner);
+      customers.addRows(1 + index / 5, record);
+      String email = getCell(customers.drawCustomer(), "email");
+      inserts.add(with(record, "feed", "HQ", "email", email, "phone", getCell(owner, "phone")));
+    }
+    customers.table.runPass();
+    customers.table.advanceTime(5000);
+    inserts.forEach(record -> customers.addRows(1, record));
+
+    customers.table.runPass();
+
+    ownersByRows.forEach(this::assertRecord);
   }
 
   private void createTable(String directive) {

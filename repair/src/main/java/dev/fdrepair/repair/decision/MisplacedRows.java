@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHistory;
@@ -190,7 +191,7 @@ final class MisplacedRows {
             && !SharedValues.mayBeExclusive(errors.getValueModel(key), errors.getValueModel(column))
             && hasUnrelatedChange(row, determinant, key)
             && hasUnrelatedChange(row, determinant, column)
-            && !isRevised(row, column)) {
+            && mayLocateKey(row, column)) {
           return true;
         }
       }
@@ -198,11 +199,17 @@ final class MisplacedRows {
     return false;
   }
 
-  /** A new unit or house number is no reason for another zip. */
-  private static boolean isRevised(ViolatingRow row, int column) {
+  /**
+   * A text of several words, such as a street, can explain a new zip. An email or a phone is more
+   * specific too, but cannot, and neither can a new unit or house number.
+   */
+  private boolean mayLocateKey(ViolatingRow row, int column) {
     Value value = row.getValue(column);
     Value previous = row.getTimeline().findPreviousValue(column);
-    return value != null && previous != null && ValueSimilarity.isRevision(value, previous);
+    return value != null
+        && errors.getValueModel(column).getDomain().isFreeText()
+        && Bytes.contains(value.getBytes(), (byte) ' ')
+        && (previous == null || !ValueSimilarity.isRevision(value, previous));
   }
 
   /** An inserted row changes the values of its entity if a directive selects its own. */

@@ -167,7 +167,8 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     Value value = side.value();
     Value replaced = findReplacedValue(violation, side);
     if (value == null || isUnrelated(violation, side)) {
-      return true;
+      // An inserted row has all its cells from one write, so that says nothing about a wrong key.
+      return side.support().editCount() > 0 || hasReloadedCell(side.support());
     }
     int column = violation.getColumn();
     ValueModel values = errors.getValueModel(column);

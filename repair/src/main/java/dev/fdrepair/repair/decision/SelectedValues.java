@@ -75,7 +75,10 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
     List<RelatedEntities> tests = new ArrayList<>(0);
     for (Violation violation : violations) {
       Violation.Side side = findForeignSide(violations, violation);
-      if (side != null) {
+      if (side != null && !errors.getValueModel(violation.getColumn()).getDomain().isFreeText()) {
+        // Relatives share an email, but no code such as a national id.
+        violation.rejectSide(side);
+      } else if (side != null) {
         Group group = violation.getGroup();
         // Each further dependent is another chance for strangers to agree, as in a first name.
         double minInformation =
@@ -213,7 +216,9 @@ record SelectedValues(RuleIndex rules, ErrorModel errors) {
                 && errors.getValueModel(column).getDomain().isFixedWidthCode(original)
                 && ValueSimilarity.isOneKeystrokeApart(value, original)))
         && !errors.getValueModel(column).isEstablished(value)
-        && (spellingOrder > 0 || isRefuted(column, side, other))
+        && (spellingOrder > 0
+            || (!ValueSimilarity.differInShortInitial(value, original)
+                && isRefuted(column, side, other)))
         && !Iterables.any(violations, leading -> explainsCode(violation, side, leading));
   }
 

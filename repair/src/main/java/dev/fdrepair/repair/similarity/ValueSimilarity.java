@@ -28,6 +28,7 @@ public final class ValueSimilarity {
   private static final int MAX_COMPARED_LENGTH = 1024;
   private static final int MIN_ABBREVIATION_LENGTH = 3;
   private static final int MAX_LABEL_LENGTH = 3;
+  private static final int MAX_SHORT_WORD_LENGTH = 4;
 
   /** A real change of a number seldom keeps this many of its significant digits. */
   private static final int MIN_IDENTIFIER_DIGIT_COUNT = 6;
@@ -200,16 +201,15 @@ public final class ValueSimilarity {
 
   /**
    * Whether {@code value} is {@code original} cut off within a word, or with one slip of a key. A
-   * new house number is none, and neither is another label, as in Apt 4C or Analyst III, another
-   * initial, as in Oak Ct, or another accented letter.
+   * new house number is none, and neither is another label, as in Apt 4C or Analyst III, or another
+   * accented letter.
    */
   public static boolean isMistyped(Value value, Value original) {
     byte[] bytes = value.getBytes();
     byte[] originalBytes = original.getBytes();
     int index = Arrays.mismatch(bytes, originalBytes);
     boolean extendsNumber = index == originalBytes.length && index > 0 && isDigit(bytes[index - 1]);
-    if ((isLabel(bytes, index) && (extendsNumber || isLabel(originalBytes, index)))
-        || (isInitial(bytes, index) && isInitial(originalBytes, index))) {
+    if (isLabel(bytes, index) && (extendsNumber || isLabel(originalBytes, index))) {
       return false;
     }
     if (isCutOff(value, original)) {
@@ -229,12 +229,19 @@ public final class ValueSimilarity {
         && isLetter(original.getBytes(), value.getLength());
   }
 
-  /** Whether {@code index} has the capital of a word that continues in lower case. */
-  private static boolean isInitial(byte[] bytes, int index) {
+  /** Whether the values differ in the capital of a short word, as many real ones do: St and Ct. */
+  public static boolean differInShortInitial(Value left, Value right) {
+    int index = Arrays.mismatch(left.getBytes(), right.getBytes());
+    return isShortInitial(left.getBytes(), index) && isShortInitial(right.getBytes(), index);
+  }
+
+  private static boolean isShortInitial(byte[] bytes, int index) {
     return index + 1 < bytes.length
         && !isLetter(bytes, index - 1)
         && Character.isUpperCase(bytes[index])
-        && Character.isLowerCase(bytes[index + 1]);
+        && Character.isLowerCase(bytes[index + 1])
+        && !IntStream.rangeClosed(index, index + MAX_SHORT_WORD_LENGTH)
+            .allMatch(i -> isLetter(bytes, i));
   }
 
   /** Returns a hash of each run of letters in {@code value}. */
