@@ -1,6 +1,7 @@
 package dev.fdrepair.client.admin;
 
 import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.AcceptRequest;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class PassClient {
   /** The number of passes in one page of the history. */
   public static final int PAGE_SIZE = 1_000;
+
+  private static final Duration SHORT_POLL_TIMEOUT = Duration.ofSeconds(8);
 
   private final AdminCalls calls;
 
@@ -371,11 +374,28 @@ public final class PassClient {
 
   private Pass pollPass(String table, int pass, Consumer<Pass> progressListener) {
     while (true) {
-      Pass current = calls.callLeader(AdminMethods.AWAIT_PASS, createPassRequest(table, pass));
+      Pass current = fetchProgress(createPassRequest(table, pass));
       if (current.getState() != Pass.State.RUNNING) {
         return current;
       }
       progressListener.accept(current);
+    }
+  }
+
+  /**
+   * A long pass takes thousands of polls, and the read timeout covers only three lost messages. So
+   * each poll starts with short attempts, and a slow leader then gets the whole read timeout.
+   */
+  private Pass fetchProgress(PassRequest request) {
+    try {
+      return calls
+          .withReadTimeout(Comparators.min(SHORT_POLL_TIMEOUT, calls.readTimeout()))
+          .callLeader(AdminMethods.AWAIT_PASS, request);
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.OVERLOADED) {
+        throw failure;
+      }
+      return calls.callLeader(AdminMethods.AWAIT_PASS, request);
     }
   }
 
