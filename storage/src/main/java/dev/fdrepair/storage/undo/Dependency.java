@@ -23,11 +23,23 @@ public record Dependency(
     List<RuleSet.Trust> trusts) {
   /** Returns the number of votes for which a row counts. */
   int getWeight(IntFunction<@Nullable Value> cells) {
-    return trusts.stream()
-        .filter(trust -> trust.condition().value().equals(cells.apply(trust.condition().column())))
-        .mapToInt(RuleSet.Trust::weight)
-        .max()
-        .orElse(1);
+    return getHashedWeight(column -> hashCell(cells.apply(column)));
+  }
+
+  /** Like {@link #getWeight}, for hashes like those of {@link #combineGroupValue}. */
+  int getHashedWeight(IntToLongFunction cellHashes) {
+    int weight = 1;
+    for (RuleSet.Trust trust : trusts) {
+      if (hashCell(trust.condition().value())
+          == cellHashes.applyAsLong(trust.condition().column())) {
+        weight = Math.max(weight, trust.weight());
+      }
+    }
+    return weight;
+  }
+
+  int getMaxWeight() {
+    return trusts.stream().mapToInt(RuleSet.Trust::weight).max().orElse(1);
   }
 
   /** Whether one of {@code columns} decides the row's group, or the effect of its vote. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.undo;
 
+import com.google.common.collect.Streams;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -15,8 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * Counts the rows of one shard that have a value in a group, and owe that neither to a load nor to
- * a later pass. They show which votes cannot have been those of the load's unknown rows. It scans
- * the rules' columns, and an instance counts once.
+ * a later pass. They show which votes cannot have been those of the load's unknown rows, and which
+ * weights of {@code trust} add to a lead. It scans the rules' columns, and an instance counts once.
  */
 public final class IndependentRowCounter {
   private final UndoneLoad load;
@@ -63,7 +64,10 @@ public final class IndependentRowCounter {
   private void addRows(TableSegment segment, int[] rows) {
     Int2ObjectMap<long[]> hashesByColumn = new Int2ObjectOpenHashMap<>();
     for (Dependency dependency : load.getDependencies()) {
-      Stream.concat(dependency.determinant().stream(), Stream.of(dependency.dependent()))
+      Streams.concat(
+              dependency.determinant().stream(),
+              Stream.of(dependency.dependent()),
+              dependency.trusts().stream().map(trust -> trust.condition().column()))
           .filter(column -> !hashesByColumn.containsKey(column.intValue()))
           .forEach(column ->
               hashesByColumn.put(column.intValue(), hashCells(segment.getColumn(column), rows)));
@@ -81,6 +85,14 @@ public final class IndependentRowCounter {
             && rowHashes.add(hash)
             && isIndependent(segment, rows[index], dependency)) {
           counts.add(hash, 1);
+        }
+        int weight = dependency.getHashedWeight(column -> hashesByColumn.get(column)[rowIndex]);
+        long weightHash = SupportHashes.hashExtraWeight(hash);
+        if (weight > 1
+            && requestedHashes.getCount(weightHash) > 0
+            && rowHashes.add(weightHash)
+            && isIndependent(segment, rows[index], dependency)) {
+          counts.add(weightHash, weight - 1);
         }
       }
     }

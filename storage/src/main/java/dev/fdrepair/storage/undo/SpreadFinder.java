@@ -36,6 +36,7 @@ public final class SpreadFinder {
   private final Long2LongOpenHashMap countsByHash = new Long2LongOpenHashMap();
   private final LongSet requestedHashes = new LongLinkedOpenHashSet();
   private final List<Doubt> doubts = new ArrayList<>();
+  private final List<WeightDoubt> weightDoubts = new ArrayList<>();
   private final LongSet doubtfulHashes = new LongLinkedOpenHashSet();
   private final SetMultimap<List<Value>, LoggedCell> spreadByKey = LinkedHashMultimap.create();
 
@@ -73,6 +74,9 @@ public final class SpreadFinder {
    * @param hasEvidence whether some row of the load is known to have had the group or the value
    */
   private record Doubt(Candidate candidate, long requiredCount, boolean hasEvidence) {}
+
+  /** A rewrite that has spread a value, unless {@code hash} counts {@code requiredWeight}. */
+  private record WeightDoubt(List<Value> key, LoggedCell rewrite, long hash, long requiredWeight) {}
 
   /** The known votes for one winner that a pass owed to the load's rows, and to their copies. */
   private record Votes(long loadedCount, long copyCount) {
@@ -171,7 +175,7 @@ public final class SpreadFinder {
       long missingCount = winner.lead() - votes.getTotal();
       if (votes.getTotal() > 0) {
         missingCount -= missingCount > 0 ? countRemovedSupport(candidate, winner.groupValue()) : 0;
-        if (missingCount <= 0) {
+        if (missingCount <= 0 && !addWeightDoubt(candidate, winner, 1 - missingCount)) {
           isSpread = true;
           continue;
         }
@@ -244,6 +248,28 @@ public final class SpreadFinder {
     return hashes.map(countsByHash::get).sum();
   }
 
+  /** Returns whether the weights of independent rows may still supply {@code missingWeight}. */
+  private boolean addWeightDoubt(
+      Candidate candidate, VoteGroups.Winner winner, long missingWeight) {
+    VoteGroups.Weights weights = winner.weights();
+    if (weights == null || !hasDoubtCapacity()) {
+      return false;
+    }
+    weightDoubts.add(
+        new WeightDoubt(
+            candidate.key(),
+            candidate.rewrite(),
+            weights.winnerHash(),
+            missingWeight + weights.maxLoserWeight()));
+    doubtfulHashes.add(weights.winnerHash());
+    return true;
+  }
+
+  private boolean hasDoubtCapacity() {
+    return Math.max(doubts.size() + weightDoubts.size(), doubtfulHashes.size())
+        < queries.getMaxDoubtfulHashCount();
+  }
+
   /** A rewrite that is no longer in effect needs no decision. */
   private void addDoubt(Doubt doubt) {
     Candidate candidate = doubt.candidate();
@@ -252,7 +278,7 @@ public final class SpreadFinder {
         || !Objects.equals(row.getValue(candidate.rewrite().column()), candidate.newValue())) {
       return;
     }
-    if (Math.max(doubts.size(), doubtfulHashes.size()) >= queries.getMaxDoubtfulHashCount()) {
+    if (!hasDoubtCapacity()) {
       undecidedCount++;
       return;
     }
@@ -262,18 +288,22 @@ public final class SpreadFinder {
 
   /** Without evidence, the missing votes can as well be those of other rows that are gone. */
   private void resolveDoubts() {
-    if (doubts.isEmpty()) {
+    if (doubtfulHashes.isEmpty()) {
       return;
     }
     long[] hashes = doubtfulHashes.toLongArray();
     var rowCounts = new Long2LongOpenHashMap(hashes, queries.countIndependentRows(hashes));
+    weightDoubts.stream()
+        .filter(doubt -> rowCounts.get(doubt.hash()) < doubt.requiredWeight())
+        .forEach(doubt -> spreadByKey.put(doubt.key(), doubt.rewrite()));
     for (Doubt doubt : doubts) {
       Candidate candidate = doubt.candidate();
       long rowCount =
           candidate.winners().stream()
               .mapToLong(winner -> rowCounts.get(winner.groupValue()))
               .sum();
-      if (rowCount >= doubt.requiredCount()) {
+      if (rowCount >= doubt.requiredCount()
+          || spreadByKey.containsEntry(candidate.key(), candidate.rewrite())) {
         continue;
       }
       if (doubt.hasEvidence()) {

@@ -13,6 +13,7 @@ final class SupportHashes {
 
   private static final long UNKNOWN_SEED = -3;
   private static final long DELETED_SEED = -4;
+  private static final long WEIGHT_SEED = -5;
 
   private SupportHashes() {}
 
@@ -23,6 +24,11 @@ final class SupportHashes {
 
   static long hashCopiesOfPass(long groupValue, long operationId) {
     return Hashes.combineHashes(groupValue, operationId);
+  }
+
+  /** Counts the votes beyond the first that {@code trust} gives each independent row. */
+  static long hashExtraWeight(long groupValue) {
+    return Hashes.combineHashes(groupValue, WEIGHT_SEED);
   }
 
   /** Counts the load's rows of whose vote only {@code partialHash} is known. */

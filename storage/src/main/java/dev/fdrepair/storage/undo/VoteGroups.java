@@ -7,6 +7,7 @@ import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
    * @param otherCellCount the cells of the group that had another value at the time of the vote
    * @param voteCount the cells that had the value, or 0 if it has not replaced the row's own
    * @param partialHashes identify the group with any value, and the value in any group
+   * @param weights null unless the weights of other rows can increase {@code lead}
    */
   record Winner(
       long groupValue,
@@ -37,12 +39,29 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
       long otherCellCount,
       long voteCount,
       Dependency dependency,
-      List<Long> partialHashes) {
-    /** Stands for any value of the group of {@code cells}. */
-    static Winner ofGroup(Dependency dependency, IntFunction<@Nullable Value> cells, long lead) {
-      return new Winner(dependency.hashGroup(cells), lead, 0, 0, dependency, List.of());
+      List<Long> partialHashes,
+      @Nullable Weights weights) {
+    /** Stands for any value of the group of {@code cells}, with the lead of {@code rival}. */
+    static Winner ofGroup(
+        Dependency dependency, IntFunction<@Nullable Value> cells, @Nullable Winner rival) {
+      return new Winner(
+          dependency.hashGroup(cells),
+          rival == null ? 0 : rival.lead(),
+          0,
+          0,
+          dependency,
+          List.of(),
+          rival == null ? null : rival.weights());
     }
   }
+
+  /**
+   * The log counts cells without their weights.
+   *
+   * @param winnerHash the {@link SupportHashes#hashExtraWeight} of the winning value
+   * @param maxLoserWeight bounds the extra weight of the other rows with the row's own value
+   */
+  record Weights(long winnerHash, long maxLoserWeight) {}
 
   /** Returns none if the row is unknown. */
   List<Winner> listWinners() {
@@ -83,11 +102,11 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
     if (!dependency.determinant().contains(rewrite.column())) {
       boolean isSpreadNull =
           dependency.dependent() == rewrite.column() && countVotes(rewrite.oldValue()) > 0;
-      return isSpreadNull ? Stream.of(Winner.ofGroup(dependency, cells, 0)) : Stream.empty();
+      return isSpreadNull ? Stream.of(Winner.ofGroup(dependency, cells, null)) : Stream.empty();
     }
     Value ownValue = cells.apply(dependency.dependent());
     if (rewrite.reason() == RewriteReason.PLACEHOLDER || !hasVotesOfDependent(cells)) {
-      return Stream.of(Winner.ofGroup(dependency, cells, 0));
+      return Stream.of(Winner.ofGroup(dependency, cells, null));
     }
     List<Winner> rivals =
         rewrite.explanation().topValues().stream()
@@ -95,8 +114,8 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
             .map(rival -> createWinner(dependency, cells, rival.value(), ownValue))
             .toList();
     // An earlier round can have given a loaded row of the group the rival value.
-    long maxLead = rivals.stream().mapToLong(Winner::lead).max().orElse(0);
-    return Stream.concat(rivals.stream(), Stream.of(Winner.ofGroup(dependency, cells, maxLead)));
+    Winner leader = rivals.stream().max(Comparator.comparingLong(Winner::lead)).orElse(null);
+    return Stream.concat(rivals.stream(), Stream.of(Winner.ofGroup(dependency, cells, leader)));
   }
 
   private boolean hasVotesOfDependent(IntFunction<@Nullable Value> cells) {
@@ -110,17 +129,22 @@ record VoteGroups(UndoneLoad load, UndoneLoad.LaterLog pass, CellRewrite rewrite
       IntFunction<@Nullable Value> cells,
       @Nullable Value winner,
       @Nullable Value loser) {
+    long groupValue = dependency.hashGroupValue(cells, winner);
+    long loserCount = Math.max(1, countVotes(loser));
     return new Winner(
-        dependency.hashGroupValue(cells, winner),
+        groupValue,
         dependency.prefersLatest()
             ? 0
-            : countVotes(winner)
-                - Math.max(1, countVotes(loser))
-                - (dependency.getWeight(cells) - 1),
+            : countVotes(winner) - loserCount - (dependency.getWeight(cells) - 1),
         rewrite.explanation().cellCount() - countVotes(winner),
         rewrite.reason() == RewriteReason.VOTE ? countVotes(winner) : 0,
         dependency,
-        List.of(dependency.hashGroup(cells), dependency.hashValue(winner)));
+        List.of(dependency.hashGroup(cells), dependency.hashValue(winner)),
+        dependency.prefersLatest() || dependency.getMaxWeight() == 1
+            ? null
+            : new Weights(
+                SupportHashes.hashExtraWeight(groupValue),
+                (loserCount - 1) * (dependency.getMaxWeight() - 1)));
   }
 
   private long countVotes(@Nullable Value value) {

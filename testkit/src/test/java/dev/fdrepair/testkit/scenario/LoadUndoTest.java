@@ -429,6 +429,30 @@ class LoadUndoTest {
     assertThat(readRows()).startsWith("1,a,Zurich,5").hasSize(4);
   }
 
+  /** The load's row has decided only if the trusted rows of both values weigh the same. */
+  @ParameterizedTest
+  @CsvSource({"3, 1, Bern", "2, 1, Bern", "1, 1, Zurich", "3, 2, Bern", "2, 2, Zurich"})
+  void keepsARepairThatOtherTrustedRowsHaveDecided(
+      int winnerCount, int loserCount, String expectedCity) {
+    List<String> columns = List.of("id", "zip", "city", "level");
+    fixture.loadRows(
+        columns,
+        IntStream.range(0, loserCount + winnerCount)
+            .mapToObj(
+                id -> List.of(String.valueOf(id), "a", id < loserCount ? "Zurich" : "Bern", "5"))
+            .toList());
+    fixture.admin.setRules(TABLE, "zip -> city\ntrust level = '5' weight 20\nprotect zip, level");
+    fixture.loadRows(columns, splitRows("9,a,Bern,1"));
+    PassOptions options =
+        PassOptions.newBuilder().setPolicy(PassOptions.Policy.MERGE).setMaxRewriteShare(1).build();
+    assertThat(fixture.passes.repairTable(TABLE, options).getStatistics().getRewrites())
+        .isEqualTo(loserCount);
+
+    undoLoad(2);
+
+    assertThat(readRows()).startsWith("0,a," + expectedCity + ",5");
+  }
+
   @Test
   void revertsALongValueWhoseVotersALaterPassHasRewritten() {
     String suffix = "x".repeat(600);
