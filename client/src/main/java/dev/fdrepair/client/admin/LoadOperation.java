@@ -30,6 +30,8 @@ public final class LoadOperation implements AutoCloseable {
 
   private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
 
+  private static final String CLOSE_REASON = "the client closed the load without committing it";
+
   private final AdminCalls calls;
   private final LoadHandle handle;
   private final OperationId id;
@@ -102,7 +104,7 @@ public final class LoadOperation implements AutoCloseable {
     if (membership.getFirstOperationId() == 0) {
       return false;
     }
-    close();
+    endLoad(AbortLoadRequest.newBuilder().setReason(CLOSE_REASON));
     return calls
         .pollUntil(AdminMethods.AWAIT_OPERATION, id, OperationStatus::hasDecision)
         .getIsExcluded();
@@ -142,7 +144,7 @@ public final class LoadOperation implements AutoCloseable {
 
   /** Aborts the load, unless {@link #commit} or this method has already been called. */
   public void abort(String reason) {
-    endLoad(AbortLoadRequest.newBuilder().setReason(reason));
+    endLoad(AbortLoadRequest.newBuilder().setReason(reason).setIsFinal(true));
   }
 
   /** Like {@link #abort}, for a member that will begin again with its {@link #getTicket}. */
@@ -164,7 +166,7 @@ public final class LoadOperation implements AutoCloseable {
 
   @Override
   public void close() {
-    abort("the client closed the load without committing it");
+    abort(CLOSE_REASON);
   }
 
   private void scheduleRenewal() {

@@ -111,8 +111,8 @@ public final class LockWaiters {
     cancelledTickets.removeIf(cancelled -> cancelled == ticket || hasTicketExpired(startNanos));
   }
 
-  /** A load whose request has been rejected keeps its entry, but does not return. */
-  synchronized void cancelTicket(long ticket) {
+  /** A load that has been rejected or has given up keeps its entry, but does not return. */
+  public synchronized void cancelTicket(long ticket) {
     renewalNanosByTicket.remove(ticket);
     cancelledTickets.add(ticket);
   }

@@ -142,12 +142,20 @@ public final class OperationService {
 
   private CompletableFuture<Empty> abortLoad(AbortLoadRequest request) {
     return readCatalogWithLoad(request.getOperationId(), request.getLoadToken())
-        .thenCompose(_ ->
-            controller.executeCommand(
-                request.getIsExclusion()
-                    ? CatalogCommand.newBuilder()
-                        .setDecide(LoadGroups.createExclusion(request.getOperationId()))
-                    : createAbortCommand(request.getOperationId(), request.getReason())))
+        .thenCompose(catalog -> {
+          if (request.getIsFinal()) {
+            controller
+                .getLeadership()
+                .getLockWaiters()
+                .cancelTicket(
+                    catalog.getOperation(request.getOperationId()).getQueueEntry().getTicket());
+          }
+          return controller.executeCommand(
+              request.getIsExclusion()
+                  ? CatalogCommand.newBuilder()
+                      .setDecide(LoadGroups.createExclusion(request.getOperationId()))
+                  : createAbortCommand(request.getOperationId(), request.getReason()));
+        })
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 

@@ -176,6 +176,22 @@ class ConcurrentLoadTest {
   }
 
   @Test
+  void excludedLoadThatIsRefusedItselfDelaysNoLaterOne() {
+    try (var first = fixture.admin.beginSharedLoad(TABLE, "");
+        var second = fixture.admin.beginSharedLoad(TABLE, "")) {
+      first.abort("refused");
+      second.abort("refused");
+      assertThat(second.isExcluded()).isTrue();
+    }
+    CompletableFuture<LoadResult> load = startFeed(fixture.client, REQUEST, 0, Duration.ZERO);
+
+    fixture.simulation.runFor(LoadOperation.LEASE_DURATION.dividedBy(2));
+
+    assertThat(load).isCompleted();
+    assertFeedCount(1);
+  }
+
+  @Test
   void killedClientOfAWaitingLoadDelaysTheNextOneByOneLease() {
     SimulatedProcess process = fixture.cluster.startClientProcess();
     try (var _ = fixture.admin.beginLoad(TABLE)) {
