@@ -412,6 +412,9 @@ class InputFilesTest {
       value = {
         "12 Main St/Troy, NY|",
         "Main St/Troy, NY|",
+        "1600 Broadway/Denver, Colorado 80202|",
+        "40 El Camino Real/Belmont, California 94002|",
+        "7 The Green/Richmond, Surrey TW9 1PL|",
         "12 Rue Cler/Paris, France|",
         "Hauptplatz 1/Graz, Austria|",
         "Called/Paid, thanks|Bo,\"Called/Waiting\"/"

@@ -6,15 +6,21 @@ import dev.fdrepair.client.load.proto.InsertedRow;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest.ComparedColumn;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse.Match;
+import dev.fdrepair.core.Hashes;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides whether inserted keys such as POL-7 repeat stored ones such as 7. The rows 7 and EU-7 of
@@ -47,6 +53,12 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
    */
   private static final double MAX_SHARED_RATIO = 0.75;
 
+  /** A period must recur this often among the pairs, on average. */
+  private static final int MIN_PERIOD_REPEAT_COUNT = 4;
+
+  /** Bounds the search for the row number of the lowest sampled key. */
+  private static final int MAX_FIRST_ROW_NUMBER = 1 << 20;
+
   private static final int MAX_PROBED_COUNT = 100;
   private static final int PROBE_COUNT = 11;
   private static final Pattern NUMBER = Pattern.compile("\\d+");
@@ -54,10 +66,12 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
   /**
    * Returns the pairs that are near duplicates.
    *
+   * @param hasUniqueColumn whether some column could identify the rows
    * @param pairFinder returns the pairs of some other keys
    */
   List<Match> selectNearDuplicates(
       List<ComparedColumn> repeatingColumns,
+      boolean hasUniqueColumn,
       Function<NearDuplicateRequest.Builder, List<Match>> pairFinder) {
     Optional<List<Match>> equalPairs = findEqualPairs(repeatingColumns);
     long pairCount = NearDuplicateCheck.countRows(pairs);
@@ -82,7 +96,9 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
               .filter(match -> match.getEqualColumnsList().contains(column.getColumn()))
               .count();
       Optional<List<Match>> columnPairs = findEqualPairs(List.of(column));
-      if (columnPairs.isPresent() && sharedCount <= MAX_SHARED_RATIO * neighbors.size()) {
+      if (columnPairs.isPresent()
+          && sharedCount <= MAX_SHARED_RATIO * neighbors.size()
+          && !(hasUniqueColumn && (isPeriodic(column, numbers) || isRowNumber(column, numbers)))) {
         return columnPairs.get();
       }
     }
@@ -91,6 +107,43 @@ record AffixEvidence(List<InsertedRow> sample, List<Match> pairs) {
     boolean areSparse =
         denseCount <= MAX_NEIGHBOR_RATIO * probed.size() * pairCount / sample.size();
     return areSparse && 2 * pairCount >= sample.size() ? pairs : List.of();
+  }
+
+  /** Two sources that assign a column by rotation agree in it, although their rows differ. */
+  private static boolean isPeriodic(ComparedColumn column, List<KeyNumber> numbers) {
+    for (int period = 2; period <= numbers.size() / MIN_PERIOD_REPEAT_COUNT; period++) {
+      BigInteger modulus = BigInteger.valueOf(period);
+      Map<BigInteger, Long> hashesByRemainder = new HashMap<>();
+      if (numbers.stream()
+          .allMatch(number -> {
+            long hash = column.getCellHashes(number.sample);
+            return hashesByRemainder.computeIfAbsent(number.getValue().mod(modulus), _ -> hash)
+                == hash;
+          })) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Two sources also agree in a column that has the key's number, or that minus a constant. */
+  private static boolean isRowNumber(ComparedColumn column, List<KeyNumber> numbers) {
+    KeyNumber lowest = Collections.min(numbers, Comparator.comparing(KeyNumber::getValue));
+    return Stream.concat(
+            Stream.of(lowest.getValue()),
+            IntStream.range(0, MAX_FIRST_ROW_NUMBER).mapToObj(BigInteger::valueOf))
+        .filter(rowNumber -> hasNumber(column, lowest, rowNumber))
+        .findFirst()
+        .map(lowest.getValue()::subtract)
+        .filter(offset ->
+            numbers.stream()
+                .allMatch(number -> hasNumber(column, number, number.getValue().subtract(offset))))
+        .isPresent();
+  }
+
+  private static boolean hasNumber(ComparedColumn column, KeyNumber row, BigInteger value) {
+    byte[] text = value.toString().getBytes(StandardCharsets.UTF_8);
+    return column.getCellHashes(row.sample) == Hashes.hashStable(text, 0, text.length);
   }
 
   /**

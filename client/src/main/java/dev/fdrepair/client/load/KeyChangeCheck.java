@@ -13,17 +13,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Refuses a staged load with an empty placeholder if it moves a row to a new key without all of its
  * values. An empty cell of an insert usually is no value, so only an insert that equals a deleted
- * row in all other cells counts as a changed key.
+ * row in all other cells counts as a changed key, and only if chance does not explain that.
  */
 final class KeyChangeCheck {
   /** The hashes of {@link HashedRow}. */
-  private static final int NULL_HASH = 0;
+  static final int NULL_HASH = 0;
 
-  private static final int KEPT_HASH = 1;
+  static final int KEPT_HASH = 1;
 
   /** Bounds the client's heap. */
   private static final int MAX_CELL_COUNT = 1 << 22;
@@ -50,23 +51,33 @@ final class KeyChangeCheck {
     var check =
         new KeyChangeCheck(
             shards.stream().flatMap(shard -> shard.getDeletedRowsList().stream()).toList());
+    List<HashedRow> inserts =
+        shards.stream().flatMap(shard -> shard.getIncompleteInsertsList().stream()).toList();
+    if (inserts.isEmpty() || check.deletedRows.isEmpty()) {
+      return;
+    }
+    var evidence = new KeyChangeEvidence(check.deletedRows, inserts);
     Set<List<Integer>> checkedCells = new HashSet<>();
-    for (FinishShardResponse shard : shards) {
-      for (HashedRow inserted : shard.getIncompleteInsertsList()) {
-        if (!checkedCells.add(inserted.getCellHashesList())) {
-          continue;
-        }
-        for (HashedRow deleted : check.listCandidates(inserted)) {
-          if (losesValue(inserted, deleted)) {
-            throw new FdRepairException(
-                ErrorCode.INVALID_INPUT,
-                ("%s: this new row has an --unchanged-value placeholder but no stored value to keep, and its other cells equal those of"
-                        + " the row that %s deletes, so its key can have changed; copy the cells of the former key into this line,"
-                        + " or write NULL instead of the placeholder")
-                    .formatted(
-                        input.describeRow(inserted.getSourceTag()),
-                        input.describeRow(deleted.getSourceTag())));
-          }
+    for (HashedRow inserted : inserts) {
+      // The first test spares the search in columns of few values.
+      if (!checkedCells.add(inserted.getCellHashesList())
+          || !evidence.isSignificant(inserted, Integer.MAX_VALUE)) {
+        continue;
+      }
+      List<HashedRow> equalRows =
+          check.listCandidates(inserted).stream()
+              .filter(deleted -> hasSuppliedCells(deleted, inserted))
+              .toList();
+      for (HashedRow deleted : equalRows) {
+        if (losesValue(inserted, deleted) && evidence.isSignificant(inserted, equalRows.size())) {
+          throw new FdRepairException(
+              ErrorCode.INVALID_INPUT,
+              ("%s: this new row has an --unchanged-value placeholder but no stored value to keep, and its other cells equal those of"
+                      + " the row that %s deletes, so its key can have changed; copy the cells of the former key into this line,"
+                      + " or if it is another row, write NULL as the marker of --null-value, or load the deletions separately")
+                  .formatted(
+                      input.describeRow(inserted.getSourceTag()),
+                      input.describeRow(deleted.getSourceTag())));
         }
       }
     }
@@ -93,15 +104,16 @@ final class KeyChangeCheck {
     return rowsByHash;
   }
 
+  private static boolean hasSuppliedCells(HashedRow deleted, HashedRow inserted) {
+    return IntStream.range(0, inserted.getCellHashesCount())
+        .allMatch(cell ->
+            inserted.getCellHashes(cell) == KEPT_HASH
+                || inserted.getCellHashes(cell) == deleted.getCellHashes(cell));
+  }
+
   private static boolean losesValue(HashedRow inserted, HashedRow deleted) {
-    boolean losesValue = false;
-    for (int cell = 0; cell < inserted.getCellHashesCount(); cell++) {
-      if (inserted.getCellHashes(cell) == KEPT_HASH) {
-        losesValue |= deleted.getCellHashes(cell) != NULL_HASH;
-      } else if (inserted.getCellHashes(cell) != deleted.getCellHashes(cell)) {
-        return false;
-      }
-    }
-    return losesValue;
+    return IntStream.range(0, inserted.getCellHashesCount())
+        .anyMatch(cell ->
+            inserted.getCellHashes(cell) == KEPT_HASH && deleted.getCellHashes(cell) != NULL_HASH);
   }
 }

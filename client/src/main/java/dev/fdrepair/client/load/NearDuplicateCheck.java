@@ -212,7 +212,10 @@ final class NearDuplicateCheck {
         .forEach(selected::add);
     selected.addAll(
         new AffixEvidence(sample, matches.stream().filter(Match::getIsAffix).toList())
-            .selectNearDuplicates(request.getRepeatingColumnsList(), this::findAffixPairs));
+            .selectNearDuplicates(
+                request.getRepeatingColumnsList(),
+                request.getColumnsCount() > 0,
+                this::findAffixPairs));
     selected.sort(
         Comparator.comparing((Match match) -> !match.getIsPadding())
             .thenComparingLong(match -> getRow(match).getSourceTag())

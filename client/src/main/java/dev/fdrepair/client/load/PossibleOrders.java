@@ -34,6 +34,7 @@ final class PossibleOrders {
   private static final CharMatcher PUNCTUATION =
       CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
   private static final int MONTH_ABBREVIATION_LENGTH = 3;
+  private static final int MONTHS_PER_QUARTER = 3;
 
   /** An English month, after an optional day and before an optional day and year. */
   private static final Pattern DATE_WITH_MONTH_NAME =
@@ -46,6 +47,13 @@ final class PossibleOrders {
 
   /** Sorts the indexes of some names. */
   private interface Sorter extends Function<List<String>, List<Integer>> {}
+
+  /** A month without a year, after a number that can be its day or a counter. */
+  private record NumberedMonth(int number, int month) {
+    int countMonthsSince(NumberedMonth previous) {
+      return Math.floorMod(month - previous.month, Month.values().length);
+    }
+  }
 
   private PossibleOrders() {}
 
@@ -123,6 +131,10 @@ final class PossibleOrders {
 
   /** A word such as "mar" or "dec" can be chance, so the names without one keep their ranks. */
   private static List<Integer> sortByMonth(List<String> names) {
+    List<Integer> nameOrder = sortRewritten(names, UnaryOperator.identity());
+    if (hasCountedMonths(nameOrder.stream().map(names::get).toList())) {
+      return nameOrder;
+    }
     Predicate<Integer> hasMonth = index -> DATE_WITH_MONTH_NAME.matcher(names.get(index)).find();
     Iterator<Integer> datedIndexes =
         sortRewritten(
@@ -132,21 +144,53 @@ final class PossibleOrders {
             .stream()
             .filter(hasMonth)
             .iterator();
-    return sortRewritten(names, UnaryOperator.identity()).stream()
+    return nameOrder.stream()
         .map(index -> hasMonth.test(index) ? datedIndexes.next() : index)
         .toList();
   }
 
+  /** Months without a year are cyclic, so those that advance with their numbers are in order. */
+  private static boolean hasCountedMonths(List<String> sortedNames) {
+    Map<String, List<NumberedMonth>> monthsByPrefix = new LinkedHashMap<>();
+    for (String name : sortedNames) {
+      for (MatchResult date : DATE_WITH_MONTH_NAME.matcher(name).results().toList()) {
+        if (date.group(1) == null || date.group(3) != null || date.group(4) != null) {
+          return false;
+        }
+        monthsByPrefix
+            .computeIfAbsent(name.substring(0, date.start()), _ -> new ArrayList<>())
+            .add(new NumberedMonth(Integer.parseInt(date.group(1)), parseMonth(date)));
+      }
+    }
+    return monthsByPrefix.values().stream().allMatch(PossibleOrders::advancesWithNumbers);
+  }
+
+  /** Each step takes at most a quarter, or the numbers are the periods of a fiscal year. */
+  private static boolean advancesWithNumbers(List<NumberedMonth> months) {
+    boolean hasShortSteps = true;
+    // One long step equals the difference of two days too often.
+    boolean hasPeriods = months.size() > 2 && months.getFirst().number() == 1;
+    for (int index = 1; index < months.size(); index++) {
+      int numberStep = months.get(index).number() - months.get(index - 1).number();
+      int monthStep = months.get(index).countMonthsSince(months.get(index - 1));
+      hasShortSteps &= monthStep == 0 || (numberStep > 0 && monthStep <= MONTHS_PER_QUARTER);
+      hasPeriods &= monthStep == numberStep;
+    }
+    return hasShortSteps || hasPeriods;
+  }
+
   private static String formatYearFirst(MatchResult date) {
-    String abbreviation = abbreviateMonth(date.group(2).toUpperCase(Locale.ROOT));
-    int month =
-        Arrays.stream(Month.values())
-            .filter(candidate -> candidate.name().startsWith(abbreviation))
-            .findFirst()
-            .orElseThrow()
-            .getValue();
     // A group that has not matched is empty in a replacement.
-    return "$4-" + month + "-$1-$3";
+    return "$4-" + parseMonth(date) + "-$1-$3";
+  }
+
+  private static int parseMonth(MatchResult date) {
+    String abbreviation = abbreviateMonth(date.group(2).toUpperCase(Locale.ROOT));
+    return Arrays.stream(Month.values())
+        .filter(candidate -> candidate.name().startsWith(abbreviation))
+        .findFirst()
+        .orElseThrow()
+        .getValue();
   }
 
   private static String abbreviateMonth(String name) {

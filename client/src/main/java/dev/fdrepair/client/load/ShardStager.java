@@ -457,8 +457,8 @@ final class ShardStager {
       if (duplicate.getIsUnordered()) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            ("%s and %s have the key '%s' and differ, but the files' names do not tell which is the later one; name the files"
-                    + " with padded numbers or year-first dates, or pass --if-newer with a column that orders these rows")
+            ("%s and %s have the key '%s' and differ, but the files' names do not tell which is the later one; start the names"
+                    + " with counters such as 0001_ or dates such as 2027-01-31_, or pass --if-newer with a column that orders these rows")
                 .formatted(
                     input.describeRow(duplicate.getFirstSourceTag()),
                     input.describeRow(duplicate.getSecondSourceTag()),

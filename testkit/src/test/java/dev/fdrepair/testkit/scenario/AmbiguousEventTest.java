@@ -11,7 +11,9 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.testkit.history.ListRowSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +142,8 @@ class AmbiguousEventTest {
     "A new Basel u/A - - d/B - Basel c, true",
     "C new Basel c/C - - d/B - Basel c, true",
     "A - - d/B - Bern c/B - - u, true",
+    "A - - d/B - Bern c/B - - d/C - Bern c, true",
+    "A - - d/B - - c, true",
     "A - - d/B - Basel c, false",
     "A - - d/B stored Bern c, false",
     "C - Basel c/C - - d/B - Basel c, false",
@@ -168,6 +172,79 @@ class AmbiguousEventTest {
     } else {
       assertThatCode(load).doesNotThrowAnyException();
     }
+  }
+
+  /**
+   * The rows have 27 combinations of plan, tier and state, so unrelated ones are equal by chance.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 30, 30, false",
+    "false, 30, 1, false",
+    "false, 1, 30, false",
+    "true, 30, 20, true",
+    "false, 60, 60, true"
+  })
+  void equalCellsShowAKeyChangeOnlyIfChanceDoesNotExplainThem(
+      boolean hasNames, int deletionCount, int insertCount, boolean isRefused) {
+    List<String> columns = List.of("id", "note", "plan", "tier", "state", "name", "op");
+    LoadRequest request =
+        REQUEST.withAddedColumns().withDeleteCondition("op", "d").withUnchangedValue("");
+    List<List<String>> rows =
+        IntStream.range(0, 60)
+            .mapToObj(id ->
+                List.of(
+                    "old" + id,
+                    "note",
+                    "p" + id % 3,
+                    "t" + id / 3 % 3,
+                    "s" + id / 9 % 3,
+                    hasNames ? "name" + id : "none",
+                    "c"))
+            .toList();
+    fixture.client.getLoader().loadRows(request, new ListRowSource(columns, rows), _ -> {});
+    List<List<String>> events = new ArrayList<>();
+    rows.subList(0, deletionCount)
+        .forEach(row -> events.add(List.of(row.getFirst(), "", "", "", "", "", "d")));
+    for (List<String> row : rows.subList(0, insertCount)) {
+      List<String> event =
+          new ArrayList<>(isRefused ? row : rows.get(2 * events.size() % rows.size()));
+      event.set(0, "new" + "x".repeat(events.size()));
+      event.set(1, "");
+      events.add(event);
+    }
+    ThrowingCallable load =
+        () ->
+            fixture
+                .client
+                .getLoader()
+                .loadRows(request, new ListRowSource(columns, events), _ -> {});
+
+    if (isRefused) {
+      assertThatThrownBy(load).hasMessageContaining("key can have changed");
+    } else {
+      assertThatCode(load).doesNotThrowAnyException();
+    }
+  }
+
+  /** These events are also those of unrelated rows, of which many are in one city. */
+  @Test
+  void changedKeyFailsWithAnEmptyPlaceholderAlsoIfItsOtherCellsAreCommon() {
+    LoadRequest request =
+        REQUEST.withAddedColumns().withDeleteCondition("op", "d").withUnchangedValue("");
+    List<List<String>> events = new ArrayList<>();
+    for (String id : List.of("B", "C", "D", "E", "F")) {
+      events.add(List.of(id, "note", "Bern", "c"));
+      events.add(List.of(id, "", "", "d"));
+    }
+    events.add(List.of("G", "", "Bern", "c"));
+    var source = new ListRowSource(List.of("id", "note", "city", "op"), events);
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(
+                () -> fixture.client.getLoader().loadRows(request, source, _ -> {})));
   }
 
   /** These events are also a deletion and the insert of another row without a note. */

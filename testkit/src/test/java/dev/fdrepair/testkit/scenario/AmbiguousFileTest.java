@@ -41,6 +41,9 @@ class AmbiguousFileTest {
             "c_31-01-2027 c_01-02-2027",
             "c_12.31.2026 c_01.01.2027",
             "c_jan c_feb",
+            "30-Jan 01-Feb",
+            "12-Jan 01-Feb",
+            "01_Dec_2027 02_Jan_2027",
             "31Dec2026 01Jan2027")) {
       List<Path> files = writeVersions(names);
 
@@ -57,6 +60,12 @@ class AmbiguousFileTest {
             "b9p10 b10p1",
             "c-9 c-10",
             "lee mar",
+            "01_Nov 02_Dec 03_Jan",
+            "0-snapshot P01-Apr P09-Dec P10-Jan",
+            "26-Dec 27-Jan",
+            "0001_Dec 0002_Nov",
+            "0001_31-01-2027 0002_01-01-2027",
+            "2027-01-31_Dec 2027-02-01_Nov",
             "00000009 0000000A 00000010",
             "679af0c1 67a9f0c1",
             "2027-01-10_083015 2027-01-10_0900",
@@ -108,6 +117,7 @@ class AmbiguousFileTest {
             "c-3 c-2 c-1",
             "full Updates",
             "Jan Feb Mar Apr May Jun",
+            "01_Nov 02_Dec 03_Jan",
             "30-12-2026 31-12-2026 01-01-2027 02-01-2027")) {
       List<Path> files = writeVersions(names);
 
@@ -122,6 +132,7 @@ class AmbiguousFileTest {
     for (String names :
         List.of(
             "region1_31-12-2026 region1_01-01-2027",
+            "26-Nov 26-Dec 27-Jan",
             "db-12-31.12.2026 db-12-01.01.2027",
             "0-snapshot 2026-Mar 2026-Apr")) {
       Path directory = writeVersions(names).getFirst().getParent();

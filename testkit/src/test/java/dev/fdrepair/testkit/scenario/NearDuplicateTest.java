@@ -279,6 +279,27 @@ class NearDuplicateTest {
         .hasMessageContaining("299 of 299");
   }
 
+  @Test
+  void secondRegionMayShareColumnsThatFollowFromTheKey() {
+    Function<String, List<List<String>>> generator =
+        prefix ->
+            IntStream.range(1, 300)
+                .mapToObj(number ->
+                    List.of(
+                        prefix + (1000 + number),
+                        prefix + "name " + number,
+                        prefix + "email " + number,
+                        "branch " + number % 7,
+                        String.valueOf(number)))
+                .toList();
+    List<String> columns = List.of("id", "name", "email", "branch", "row_number");
+    fixture.loadRows(columns, generator.apply(""));
+
+    fixture.loadRows(columns, generator.apply("EU-"));
+
+    assertThat(fixture.client.openTable(TABLE).scan(Scan.ALL).toList()).hasSize(598);
+  }
+
   /** {@link #consecutiveNumbersWithAnAffixAndOtherCellsAreNewRows} has such bytes too. */
   @Test
   void refusesConsecutiveKeysWithAnAffixIfEveryColumnHasChanged() {
