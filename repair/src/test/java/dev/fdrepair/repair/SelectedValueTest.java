@@ -814,6 +814,58 @@ class SelectedValueTest {
     ownersByRows.forEach(this::assertRecord);
   }
 
+  @Test
+  void namesakeOfOneMemberWithAWrongPhoneMovesNoHousehold() {
+    createTable(LATEST);
+    Map<String, String> member = with(drawOldCustomer(), "first", "Aisha");
+    List<Integer> rows = customers.addRows(2, member);
+    customers.addRows(2, with(customers.drawCustomer(member), "first", "Omar"));
+    customers.table.runPass();
+    String phone = getCell(member, "phone");
+    customers.addRows(
+        1, with(drawOldCustomer(), "first", "Aisha", "phone", phone, "day", NEWEST_DAY));
+
+    customers.table.runPass();
+
+    assertRecord(rows, member);
+  }
+
+  @Test
+  void moveDropsItsUnitAlthoughItsRowLacksTheEmail() {
+    var table =
+        new VersionedTable(
+            "customer email street unit day",
+            "customer -> email, street, unit",
+            "prefer latest day for email, street, unit");
+    table.addRows(
+        1200,
+        row ->
+            "C%1$d user%1$d@example.com Road%2$d %3$s 2026-03-01"
+                .formatted(row / 2, row / 4 * 7919, row / 4 % 4 == 0 ? "Apt" + row / 4 % 7 : "-"));
+    table.runPass();
+    table.writeCells(CellOrigin.LOAD, 1, "email=- street=Cove unit=- day=2027-01-02");
+
+    table.runPass();
+
+    assertThat(table.getRow(0)).startsWith("C0 user0@example.com Cove - ");
+  }
+
+  @Test
+  void newNameOfSeveralWordsConfirmsNoWrongZip() {
+    createTable(TRUST);
+    customers.table.setRules(CUSTOMER_RULE, "zip -> city", TRUST);
+    customers.addRows(30, with(drawOldCustomer(), "zip", "80110", "city", "Oldham"));
+    Map<String, String> record = drawOldCustomer();
+    List<Integer> rows = customers.addRows(2, record);
+    rows.addAll(customers.addRows(1, with(record, "feed", "HQ")));
+    customers.table.runPass();
+    writeRecord(rows.getLast(), with(record, "last", "Van Holt", "zip", "80110"));
+
+    customers.table.runPass();
+
+    assertThat(customers.table.getCell(rows.getLast(), "zip")).isEqualTo(getCell(record, "zip"));
+  }
+
   private void createTable(String directive) {
     customers =
         new CustomerTable(0, CUSTOMER_RULE, "phone -> street, zip", "zip -> city", directive);

@@ -171,7 +171,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
             && own.entityMask() != 0
             && (own.entityMask() & selected.entityMask()) == 0
             && Math.min(own.rowCount(), selected.rowCount()) == 1
-            && row.getTimeline().getHistory(key).isNew());
+            && (row.getTimeline().getHistory(key).isNew() || selected.loads().insertTime() != 0));
   }
 
   /** A possible typo that wins together with another cell of its write may still be a typo. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MisplacedRows {
   private static final int MAX_HOUSEHOLD_ROW_COUNT = 24;
+
+  /** A key with this much less entropy than its entities' key has over four of them. */
+  private static final double MIN_AREA_ENTROPY_GAP = 1.5;
 
   private final RuleIndex rules;
   private final ErrorModel errors;
@@ -191,7 +195,8 @@ final class MisplacedRows {
             && !SharedValues.mayBeExclusive(errors.getValueModel(key), errors.getValueModel(column))
             && hasUnrelatedChange(row, determinant, key)
             && hasUnrelatedChange(row, determinant, column)
-            && mayLocateKey(row, column)) {
+            && mayLocateKey(row, column)
+            && hasManyEntities(key, determinant)) {
           return true;
         }
       }
@@ -199,9 +204,16 @@ final class MisplacedRows {
     return false;
   }
 
+  /** A wrong phone would give one household the address of another, so no change confirms it. */
+  private boolean hasManyEntities(int key, int entity) {
+    return errors.getValueModel(rules.getKeyColumns(entity)[0]).getEntropy()
+            - errors.getValueModel(key).getEntropy()
+        >= MIN_AREA_ENTROPY_GAP;
+  }
+
   /**
-   * A text of several words, such as a street, can explain a new zip. An email or a phone is more
-   * specific too, but cannot, and neither can a new unit or house number.
+   * A text of words and a number, such as a street, can explain a new zip. A name, an email or a
+   * phone is more specific too, but cannot, and neither can a new unit or house number.
    */
   private boolean mayLocateKey(ViolatingRow row, int column) {
     Value value = row.getValue(column);
@@ -209,6 +221,7 @@ final class MisplacedRows {
     return value != null
         && errors.getValueModel(column).getDomain().isFreeText()
         && Bytes.contains(value.getBytes(), (byte) ' ')
+        && CharMatcher.inRange('0', '9').matchesAnyOf(value.toString())
         && (previous == null || !ValueSimilarity.isRevision(value, previous));
   }
 

@@ -31,14 +31,19 @@ record Newcomers(RuleIndex rules, ErrorModel errors) {
         continue;
       }
       if (group == previous) {
-        return createTest(row, group);
+        return createTest(row, violation);
       }
       previous = group;
     }
     return null;
   }
 
-  private @Nullable RelatedEntities createTest(ViolatingRow row, Group group) {
+  private @Nullable RelatedEntities createTest(ViolatingRow row, Violation violation) {
+    Group group = violation.getGroup();
+    // A surname is in most rows of a household, and the first name of one member is not.
+    long otherRowCount =
+        group.getRowCount()
+            - group.countRows(violation.getColumn(), row.getValue(violation.getColumn()));
     int column = rules.getKeyColumns(group.getDeterminant())[0];
     int parent = rules.getParent(group.getDeterminant());
     Value key = row.getValue(rules.getKeyColumns(parent)[0]);
@@ -47,14 +52,15 @@ record Newcomers(RuleIndex rules, ErrorModel errors) {
             || hasAgreeingDependent(group)
         ? null
         : RelatedEntities.createTest(
-            rules,
-            errors,
-            parent,
-            key,
-            column,
-            row::getValue,
-            RelatedEntities.MIN_SHARED_INFORMATION,
-            () -> row.setUnrelatedGroup(group));
+                rules,
+                errors,
+                parent,
+                key,
+                column,
+                row::getValue,
+                RelatedEntities.MIN_SHARED_INFORMATION,
+                () -> row.setUnrelatedGroup(group))
+            .withMinRowCount(otherRowCount / 2 + 1);
   }
 
   private boolean hasAgreeingDependent(Group group) {

@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  * entered on a wrong row shares nothing else with that row.
  *
  * @param lookups one for each second value, whose summary has the keys of the rows with both values
+ * @param minRowCount the rows of other entities that must have one of the second values
  * @param rejection runs if no entity is related
  */
-record RelatedEntities(int keyColumn, Value key, List<Group> lookups, Runnable rejection) {
+record RelatedEntities(
+    int keyColumn, Value key, List<Group> lookups, long minRowCount, Runnable rejection) {
   /** A value with less information, such as a state, is in over 5% of the rows. */
   static final double MIN_SHARED_INFORMATION = 3;
 
@@ -57,14 +59,19 @@ record RelatedEntities(int keyColumn, Value key, List<Group> lookups, Runnable r
         lookups.add(new Group(RuleIndex.NONE, new GroupKey(grouping, List.of(value, cell)), null));
       }
     }
-    return new RelatedEntities(keyColumn, key, lookups, rejection);
+    return new RelatedEntities(keyColumn, key, lookups, 1, rejection);
+  }
+
+  RelatedEntities withMinRowCount(long rowCount) {
+    return new RelatedEntities(keyColumn, key, lookups, rowCount, rejection);
   }
 
   /** Takes the known lookups. An entity without a second value is not rejected. */
   void rejectIfUnrelated() {
     if (!lookups.isEmpty()
         && Iterables.all(
-            lookups, lookup -> lookup.getRowCount() == lookup.countRows(keyColumn, key))) {
+            lookups,
+            lookup -> lookup.getRowCount() - lookup.countRows(keyColumn, key) < minRowCount)) {
       rejection.run();
     }
   }

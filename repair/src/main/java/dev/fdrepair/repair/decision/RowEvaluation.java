@@ -227,7 +227,7 @@ final class RowEvaluation {
       if (rules.prefersLatest(column)
           && NullMarkers.isAbsent(rules.getTable(), column, value)
           && row.getTimeline().getEditTime(column) == 0
-          && (row.hasRejectedCell() || isUnexplainedGap(violation, value))) {
+          && (row.hasRejectedValue() || isUnexplainedGap(violation, value))) {
         row.rejectCell(column);
       }
     }

@@ -203,8 +203,11 @@ public final class ViolatingRow implements RowCells {
     rejectedColumns.set(column);
   }
 
-  public boolean hasRejectedCell() {
-    return rejectedColumns != null;
+  /** Whether a rejected cell has a value that is not missing. */
+  public boolean hasRejectedValue() {
+    return rejectedColumns != null
+        && rejectedColumns.stream()
+            .anyMatch(column -> !NullMarkers.isAbsent(rules.getTable(), column, getValue(column)));
   }
 
   /** Whether a violating group of {@code determinant} has selected the row. */
