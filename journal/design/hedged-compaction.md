@@ -46,3 +46,4 @@ Pausing a hedged sweep would end at about the same time by calculation, but a me
 At `7bcbdc2e` on 64 machines, this step took 8.5 and 11 s, against 10 to 12.5 s on others before. The slow nodes needed 8 s. The 11 s were those of a node that had taken over a third shard.
 
 **The median node became slower:** 5.4 and 5.7 s instead of 4.3 to 5.1, because writing the files leaves a core idle for half of its time. The next sweep therefore now starts when the last one has ended, beside the writing of its files.
+**That gained nothing visible:** the median node took 5.3, 5.6 and 6.3 s in three later nights, and the whole step 9 to 9.6 s. So the idle core was probably not the cause, and the gain of the series itself is only that of the slowest nodes, about 2 s.

@@ -36,8 +36,8 @@ The counts follow from the code, and `ConcurrentLoadTest`, `FileReplicationTest`
 
 ## Measured
 
-On the same 64 machines, in one run of two nights each, the merge took 24.6 and 24.2 s at `7bcbdc2e`, against 37.8 and 32.7 s for 0.3.0. **The goal of 18 s is missed.** That build also has other changes to the transport, and handed over the leaders of one and two slow nodes, so no run shows these changes alone.
-The first column below is from other machines, whose sweeps took about as much CPU time.
+On the same 64 machines, in one run of two nights each, the merge took 24.6 and 24.2 s at `7bcbdc2e`, against 37.8 and 32.7 s for 0.3.0. A later build took 26.5, 24.9 and 24.3 s. **The goal of 18 s is missed.** `7bcbdc2e` also has other changes to the transport, and handed over the leaders of one and two slow nodes, so no run shows these changes alone.
+The first column below is from other machines, whose sweeps took a tenth more CPU time.
 
 | Second night | Before | `7bcbdc2e` |
 |---|--:|--:|
