@@ -49,7 +49,7 @@ Refuting a digit by the letters after it would catch three, but would revert `4t
 ## Scores
 
 The commands of docs/users/quality.md on seeds from 95001, before and after all of these fixes. No workload has a directive. The spread is the range of the precision between the seeds, before.
-A run after the first change alone equalled the figures before.
+A run after the first change alone equalled the figures before. The fixes of the tester's finds came after this table. Eleven of the runs, repeated after the first half of those, kept their precision, and the seven nights kept their totals after all.
 
 | Table | Runs | Precision before | After | Spread | Recall before | After |
 |---|--:|--:|--:|--:|--:|--:|
