@@ -38,6 +38,9 @@ CPU milliseconds per node of 5 million rows, by [this method](changed-cells-once
 
 **The work has moved, and is not cheaper.** One profile has 250 ms of it in the inference's waits: 126 for the patch, 98 for the recheck and 23 for the blocks. Two equal nodes wait little, and the verification comes last, so most of it stayed at the end.
 
+On 64 machines, in one second night of each build, the recheck took 0.8 s instead of 1.4 s, and 0.4 CPU-seconds instead of 0.8. The stage took 0.7 s in both. The first vote's count, in whose waits
+0.6 CPU-seconds were added, took 1.5 s instead of 1.2. The first count, which this change does not touch, took 4.6 s instead of 3.2, so single runs differ by more than these gains.
+
 It costs an estimated 150 bytes of heap per rewrite and 12 per rewritten row and determinant, and stops when memory is short. A round can end up to one step before a worker notices.
 
 ## What stands in the way

@@ -92,6 +92,12 @@ record WorkerAssignment(
             .mapToInt(HostPosition::getNextRound)
             .min()
             .orElse(0);
+    // An instance can repeat only its last round. A node that was cut off may rejoin with older
+    // ones.
+    if (positions.stream().anyMatch(host -> host.getNextRound() > firstRound + 1)) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "a node has rejoined with the workers of round " + firstRound);
+    }
     if (firstRound > resultHost.getResultCount()) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "no node has logged all rounds");
     }
