@@ -14,6 +14,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Giant classes under policy `merge`](design/cascades.md)
 - [Cell deltas, indexes and one compaction per shard](design/cell-deltas.md)
 - [Change files, and the change feed](design/change-files.md)
+- [Reading each changed cell once](design/changed-cells-once.md)
 - [The class stage of policy `guarded`](design/class-stage.md)
 - [Client failover and retried writes](design/client-failover.md)
 - [The commit quorum](design/commit-quorum.md)
@@ -33,17 +34,20 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A retained index that survives its process](design/durable-index.md)
 - [The SQL engine in a child process](design/engine-process.md)
 - [Event chains](design/event-chains.md)
+- [What counts as evidence against a directive](design/evidence-against-a-directive.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
 - [The exchange between workers](design/exchange.md)
 - [Fewer barriers, and work during the waits](design/fewer-barriers.md)
 - [Why a table's files grow](design/file-growth.md)
 - [Releasing file mappings](design/file-mappings.md)
+- [The fixed cost of a job](design/fixed-cost-of-a-job.md)
 - [Lookups that do not ask every shard](design/global-indexes.md)
 - [The false-rule guard judges shares of groups](design/guard.md)
 - [Hedging the sweep of a slow leader](design/hedged-compaction.md)
 - [Hedged workers, and replay from pulled logs](design/hedging.md)
 - [Checking histories](design/history-checker.md)
 - [The baseline of an incremental pass](design/incremental-baseline.md)
+- [The time of an index build](design/index-build-time.md)
 - [Lookups by an indexed column](design/index-lookups.md)
 - [The execution of the decision engine](design/inference-execution.md)
 - [Fast paths and fewer rounds in inference](design/inference-fast-paths.md)
@@ -53,8 +57,10 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
 - [The undo of a load](design/load-undo.md)
 - [Logical workers, copies of the index, and replay](design/logical-workers.md)
+- [Lookups in rounds, beside the simple searches](design/lookup-rounds.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
+- [Fewer files, calls and copies in the merge](design/merge-calls-and-files.md)
 - [The request latency during a merge](design/merge-latency.md)
 - [Loads and Parquet exports on all cores](design/multi-core-loads.md)
 - [Writes of several shards](design/multi-shard-transactions.md)
@@ -67,6 +73,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Files that exceed the memory](design/page-faults.md)
 - [Parallel reads through SQL](design/parallel-reads.md)
 - [Parquet in and out](design/parquet.md)
+- [Parsing CSV, COPY and Parquet](design/parsing-input.md)
 - [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
 - [The priorities of a pass's threads](design/pass-priority.md)
@@ -81,6 +88,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One state for every read](design/read-consistency.md)
 - [Verifying what was read](design/read-verification.md)
 - [Reconciling the catalog with the shards after a promotion](design/recovery-reconciliation.md)
+- [Packets and wake-ups of a few requests](design/request-wake-ups.md)
 - [Adding and removing nodes](design/resizing.md)
 - [Resolutions, accepted decisions and provenance](design/resolutions.md)
 - [Resolver assignment and split groups](design/resolver-assignment.md)
@@ -113,7 +121,9 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Admission of transactions](design/transaction-admission.md)
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
+- [The retraction check starts at the resolvers](design/witness-probe.md)
 - [Slow and lost machines](design/work-balancing.md)
+- [Preparing the stage and the recheck during the votes](design/work-during-votes.md)
 - [The CPU cost of replicated writes](design/write-batching.md)
 - [Write history and logical time](design/write-history.md)
 
@@ -122,6 +132,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Costs that grew with the number of passes](measurements/ageing.md)
 - [Backups on separate machines](measurements/backup-on-machines.md)
 - [The baseline, v0.1.0](measurements/baseline.md)
+- [What the fixes of 0.3.1 cost each command](measurements/commands-after-the-fixes.md)
 - [Random statements against PostgreSQL 15](measurements/comparison-with-postgres.md)
 - [Compilation during a pass](measurements/compilation-in-a-pass.md)
 - [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
@@ -142,6 +153,8 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Removing work from the nightly inference](measurements/inference-work.md)
 - [Where the merge's time goes on 64 machines](measurements/merge-on-64-machines.md)
 - [The load and the merge on two cores, and on 24 machines](measurements/merge-on-two-cores.md)
+- [The night of 0.3.1 on 400 machines](measurements/night-of-0.3.1-on-400-machines.md)
+- [The night of 0.3.1 on 64 machines](measurements/night-of-0.3.1-on-64-machines.md)
 - [The night on one machine, beside the last release](measurements/night-on-one-machine.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
 - [What a nightly pass does per changed cell](measurements/operations-per-changed-cell.md)
@@ -175,6 +188,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`prefer latest` cleared an id that the last pass had accepted](bugs/accepted-id-is-cleared.md)
 - [An added node could adopt the map of a second cluster, which then went on serving](bugs/added-node-adopts-second-cluster.md)
 - [One row with 99998 let 99999 win ties again](bugs/adjacent-default-wins-ties.md)
+- [Some errors have the same table as a real change (open)](bugs/ambiguous-selected-values.md)
 - [`--if-newer` ordered months as LSNs, and hexadecimal digits as exponents](bugs/ambiguous-sequence-values.md)
 - [`--apply` erased an exception's changed columns](bugs/apply-forgets-changed-columns.md)
 - [Conflicts under `~>` were not listed as withheld](bugs/approximate-conflicts-not-listed.md)
@@ -262,13 +276,14 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`prefer` overwrote the rows of keys such as `99999`](bugs/directive-overwrites-marker-key.md)
 - [One edit overwrote 999 customers with a default phone](bugs/directive-overwrites-placeholder-group.md)
 - [`prefer latest` and `trust` spread typos, formats and other customers' values](bugs/directive-spreads-errors.md)
-- [Directives revert real changes that look like errors](bugs/directives-revert-real-changes.md)
+- [Directives reverted real changes that look like errors](bugs/directives-revert-real-changes.md)
 - [Three fixes for lost writes had no full test](bugs/directory-fsync-after-kill.md)
 - [A feed was refused when an order reached line 10](bugs/dotted-key-refused.md)
 - [An open view of a dry run changed after a reject](bugs/dry-run-view-changes.md)
 - [Dry runs and rejects postponed the schedule without limit](bugs/dry-runs-postpone-schedule.md)
 - [A correct edit was reverted, or half of it](bugs/edit-half-reverted.md)
 - [An edited host replaced a shard by an empty one](bugs/edited-host-changes-placement.md)
+- [An edited move to a similar, rare zip left an address that no row had](bugs/edited-move-loses-rare-zip.md)
 - [An indexed pass failed its recheck after a split key had lost all of its rows](bugs/emptied-split-key-fails-recheck.md)
 - [Three emptied nodes formed a second cluster](bugs/empty-founders-form-second-cluster.md)
 - [An empty gzip part failed the load of a directory](bugs/empty-gzip-part.md)
@@ -304,7 +319,8 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Rows with filled dependents made a default key an accepted one](bugs/filled-rows-count-as-accepted.md)
 - [An edit to `BrawickkeL` spread as a restored capital](bugs/final-capital-spreads.md)
 - [`cluster upgrade finalize` turned off the backup schedule of a cluster that had moved](bugs/finalize-ends-backup-schedule.md)
-- [A directive still selects some cells of another customer (open)](bugs/first-load-trusts-wrong-cells.md)
+- [A typo in a word's first letter spread under a directive](bugs/first-letter-typo-spreads.md)
+- [A wrong phone in the first load moved another household](bugs/first-load-trusts-wrong-cells.md)
 - [Some float parameters had another text than in PostgreSQL](bugs/float-parameter-text.md)
 - [Uncommon shapes, unlisted markers and corrupted copies](bugs/form-of-a-value.md)
 - [A former process whose address another machine has taken does not exit (open)](bugs/former-process-at-same-address.md)
@@ -358,9 +374,11 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A load committed a mix of two versions of a file](bugs/load-mixes-file-versions.md)
 - [A load of over an hour lost its first segments](bugs/load-outlives-file-lease.md)
 - [The undo of a load kept cleared keys, and values that had spread through chained rules](bugs/load-undo-keeps-effects-of-chained-rules.md)
+- [The undo of a load miscounted the voters that were gone](bugs/load-undo-miscounts-missing-voters.md)
 - [The undo of a load kept spread values, and reverted cells that were not its own](bugs/load-undo-misjudges-rewrites.md)
 - [Counts, provenance and the view of rewrites were wrong after the undo of a load](bugs/load-undo-misreported.md)
 - [Undoing several loads wrote an undone load's value back](bugs/load-undo-restores-undone-value.md)
+- [The undo of a load reverted the repair of a trusted row](bugs/load-undo-reverts-repair-of-trusted-row.md)
 - [The queue for locks starved a backup](bugs/lock-queue-starves-backup.md)
 - [Waiting for a table's lock filled the controller's log, in no order](bugs/lock-waiters-flood-the-log.md)
 - [A log or decision reader that outlived a restore read another pass](bugs/log-reader-outlives-restore.md)
@@ -378,9 +396,10 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [An index lookup became a scan after a change of leader or a compaction](bugs/lookup-declines-after-split.md)
 - [A local node adopted invalid TLS files](bugs/loopback-node-adopts-invalid-tls-files.md)
 - [A lossy copy replaced a long original](bugs/lossy-copy-of-long-value.md)
+- [Three lost messages ended the wait for a pass](bugs/lost-polls-end-wait-for-pass.md)
 - [Maintenance approved a stop that ended all writes](bugs/maintenance-ignores-inactive-replicas.md)
 - [One malformed line disables the check for literal quotes](bugs/malformed-line-disables-quote-check.md)
-- [Many moves to one similar zip keep the new street and the old zip (open)](bugs/many-moves-to-one-zip-are-halved.md)
+- [Many moves to one similar zip kept the new street and the old zip](bugs/many-moves-to-one-zip-are-halved.md)
 - [With many tables, a load id was forgotten after four loads](bugs/many-tables-evict-load-id.md)
 - [Many wide tables ended nodes](bugs/many-tables.md)
 - [An exception outlived a change of a later rule's determinant](bugs/mark-misses-change-during-reject.md)
@@ -398,6 +417,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A release that was extracted over 0.2.0 claimed the data directory, and then failed](bugs/mixed-releases-claim-directory.md)
 - [During an upgrade, the undo of two loads kept the first one's values on some shards](bugs/mixed-releases-undo-keeps-bad-values.md)
 - [A month that was respelled as its first day or as a number was inserted again](bugs/month-keys-duplicate-rows.md)
+- [A move whose row lacked the email got the old address's unit](bugs/move-keeps-old-unit.md)
 - [A move with one further error kept its street and lost its zip](bugs/move-with-one-error-mixes-addresses.md)
 - [A copy at a retired address acknowledged the original's writes](bugs/moved-copy-accepts-outdated-clients.md)
 - [A moved disk of an earlier release marked its cluster as restored](bugs/moved-disk-counts-as-restore.md)
@@ -405,11 +425,15 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One killed node made a shard unreachable during a resize](bugs/moves-beside-dead-node-hide-leader.md)
 - [Valid files with two-line addresses were refused](bugs/multiline-addresses-refused.md)
 - [A TSV cell of two lines is refused before empty columns](bugs/multiline-cell-before-empty-columns.md)
+- [A namesake with a wrong phone moved a household](bugs/namesake-moves-household.md)
 - [Nested builder permits deadlocked](bugs/nested-builder-permits-deadlock.md)
 - [A new value of eight customers erased their ids](bugs/new-common-value-erases-ids.md)
+- [A new email confirmed a wrong zip or phone](bugs/new-email-confirms-wrong-key.md)
 - [A new controller leader restarted `--timeout`](bugs/new-leader-restarts-timeout.md)
-- [Four keys with one new text aborted every later pass](bugs/new-text-aborts-every-pass.md)
+- [A new order with a new address lost its customer id](bugs/new-order-loses-customer.md)
+- [Four keys with one new text abort every later pass (open)](bugs/new-text-aborts-every-pass.md)
 - [A new apartment in seven of eight rows was reverted](bugs/new-unit-in-most-rows-reverted.md)
+- [A missing surname won together with a new phone](bugs/newest-gap-erases-surname.md)
 - [Under prefer latest, the newest value lost at full confidence](bugs/newest-value-loses-unreviewed.md)
 - [A closed node still wrote a file](bugs/node-writes-after-close.md)
 - [Literal quotes before an empty field merged the rows of a TSV file](bugs/null-disables-quote-check.md)
@@ -427,6 +451,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One pair of codes let feeds duplicate a table](bugs/one-code-pair-disables-key-check.md)
 - [A single node without a replica's directory answered as if it were empty](bugs/only-replica-missing.md)
 - [Variants that broke the first fixes of the wrong-answer bugs](bugs/open-variants.md)
+- [Checks for ambiguous feeds refused ordinary ones](bugs/ordinary-feeds-refused.md)
 - [`--output /dev/stdout >> FILE` replaced the file](bugs/output-behind-descriptor.md)
 - [Commands exited with 0 when their output was lost](bugs/output-error-ignored.md)
 - [An output directory failed after all the work](bugs/output-fails-after-work.md)
@@ -496,6 +521,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A survivor that had missed a split lost all rows of its shard](bugs/recovery-after-missed-split.md)
 - [`cluster recover` failed if a survivor had not heard of a split's new shards](bugs/recovery-fails-beside-new-shards.md)
 - [After a recovery, tables that the catalog lacked accepted writes](bugs/recovery-leaves-unlisted-tables.md)
+- [A recovery did not name the transactions that it left partial](bugs/recovery-names-no-partial-transaction.md)
 - [What a recovery still cannot know or restore](bugs/recovery-open-cases.md)
 - [A recovery removed a committed column](bugs/recovery-removes-committed-column.md)
 - [A promoted controller ran a finished restore again, and hid the table's later writes](bugs/recovery-repeats-finished-restore.md)
@@ -508,6 +534,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A refused statement after `BEGIN` in one query left autocommit on](bugs/refusal-after-begin-autocommits.md)
 - [A refused --apply reported an unknown outcome](bugs/refused-apply-reports-unknown-outcome.md)
 - [The statements after a refused BEGIN committed one by one](bugs/refused-begin-autocommits.md)
+- [Two refused loads in one commit delayed the next loads](bugs/refused-loads-delay-later-ones.md)
 - [A refused start marked the whole cluster as restored](bugs/refused-start-counts-as-restore.md)
 - [`reject` restored a value in a row that had moved to another group](bugs/reject-after-determinant-change.md)
 - [`reject` claimed an exception that it had not recorded](bugs/reject-claims-missing-exception.md)
@@ -526,6 +553,8 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`reject` skipped a rewrite that was undone and repeated](bugs/reject-skips-repeated-rewrite.md)
 - [After an upgrade, `reject` skipped cells in rows that the earlier release had compacted](bugs/reject-skips-upgraded-rows.md)
 - [Five rejects released the snapshots of the latest repair](bugs/rejects-release-snapshots.md)
+- [A node that rejoined with old workers aborted its pass](bugs/rejoined-node-with-old-workers.md)
+- [A customer got the national id of a spouse, namesake or neighbor](bugs/relative-gives-national-id.md)
 - [`cluster remove-node` reported an unknown outcome at 400 nodes](bugs/removal-outlasts-its-timeout.md)
 - [The determinant of a removed rule ends an exception (no bug)](bugs/removed-rule-ends-exception.md)
 - [A majority with reordered words lost](bugs/reordered-majority-loses.md)
@@ -599,6 +628,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A row with a mistyped id and some NULLs became another person](bugs/sparse-row-becomes-other-customer.md)
 - [A customer's own row with a new phone and street and no email lost its id](bugs/sparse-row-of-same-customer-separated.md)
 - [A split ended every open view of a pass's snapshot](bugs/split-ends-view-of-pass.md)
+- [A search missed a split group that was rewritten before the first round](bugs/split-group-searched-early.md)
 - [A write that read a split of its own table overwrote a later write](bugs/split-source-overwrites-later-write.md)
 - [A split never ended if a node died at its start](bugs/split-waits-for-dead-node.md)
 - [A feed that a spreadsheet had saved duplicated every row](bugs/spreadsheet-keys-duplicate-rows.md)
@@ -638,6 +668,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A feed ended an exception after three corrections of its determinant](bugs/third-correction-ends-exception.md)
 - [Two seconds at the thread limit disabled SQL and HTTP](bugs/thread-limit-disables-sql-and-http.md)
 - [Threads remain after connections that sent nothing (lead, not a leak)](bugs/threads-of-silent-connections.md)
+- [A tie went to a visible typo or to a stranger's name](bugs/tie-ignores-name-within-email.md)
 - [Transactions that timed out starved reads of several shards](bugs/timed-out-transactions-starve-scans.md)
 - [Keys with another UTC offset duplicated every row](bugs/timestamp-offset-duplicates-rows.md)
 - [A trailing tab in a TSV header disabled the quote check](bugs/trailing-tab-merges-rows.md)
@@ -698,4 +729,5 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Any writer could commit or abort another client's load](bugs/writer-ends-foreign-load.md)
 - [Inserts used up the disk's reserve, and then nothing could be read or dropped](bugs/writes-use-up-disk-reserve.md)
 - [Under `prefer latest`, a row with a wrong phone gave its address to another household](bugs/wrong-phone-moves-other-household.md)
+- [One row's wrong street reverted a new phone in four rows](bugs/wrong-street-reverts-new-phone.md)
 - [A change between yy/MM/dd and MM/dd/yy inserted stored dates again](bugs/year-first-feed-duplicates-rows.md)

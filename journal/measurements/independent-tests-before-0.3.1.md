@@ -44,3 +44,22 @@ Power loss and clock skew were tested only [at 400 nodes](four-hundred-busy-node
 | Loads | `finalize` during a load or an undo. Fixed since: an undo [kept a spread value](../bugs/load-undo-keeps-effects-of-chained-rules.md) under `merge` or `trust` |
 | Recovery | One truncated download fails `backups --verify`, with exit code 3. `backups` hides the intact backups of a mirror that never deletes, if a later manifest does not keep them. With two of four nodes upgraded, a pass waited for over 220 s |
 | Tests | `bench engine pass` fails with "setting default changed the result", also in 0.3.0 |
+
+## After the speed changes
+
+Three testers who wrote none of the changes had 25 to 40 minutes each, on saturated cores.
+
+| Part | What held | Finds |
+|---|---|---|
+| Loads, undos, backups and recovery | 416 random CSV, `COPY` and Parquet inputs loaded as in 0.3.0. 175 loads, 34 undos and 13 restores matched a model under 37 faults, with both releases and a `finalize`. Recovery named all 196 partial transactions | Four, all fixed: file orders that went unchecked, and three regressions of the latest fixes |
+| Repairs under directives, on one node | 395 of 611 combinations of case and configuration had no wrong result (model-labelled). No pass aborted | Seven, all regressions of the latest fixes, and all fixed |
+| Transport, jobs and the pass, at `bdf6d4de` | 9,585 writes, 8,701 reads and 72 passes under 31 faults on 4 to 35 nodes, also with both releases. 65 indexed passes equalled full ones, and 24 totals of `verify` DuckDB's | One, open: a direct write to a closed connection logs a warning |
+
+No tester has read the fixes of these finds. The rolling upgrade from 0.3.0 passed all stages at `eea71c2d`.
+
+Leads:
+
+- Both directives reverted the new email `m.brown40@` after `mbrown40@`, 6 of 6 times. Under `trust`, the correction of a rare surname against six rows was reverted at a confidence of 1.00.
+- An older model of the feeds reports differences after undos. Its rule for tombstones is outdated, but that does not explain them.
+- A restarted node left its cluster unready for over 90 s once, beside four other clusters. A paused delegate may forward a stale start of a job.
+- Not tested: partitions, disk faults, partial TLS writes on full sockets, an index on over 32 nodes, S3, large parallel compactions, and an undo after a purge of its voters.
