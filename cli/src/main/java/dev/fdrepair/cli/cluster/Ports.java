@@ -4,10 +4,13 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,19 +24,22 @@ final class Ports {
    */
   private static final int PORT_LIMIT = 32_768;
 
+  private static final int RESERVATION_SECONDS = 60;
+
   private Ports() {}
 
   static List<NodeAddress> getConsecutiveAddresses(int nodeCount, int basePort) {
     return IntStream.range(0, nodeCount).mapToObj(nodeId -> getAddress(basePort, nodeId)).toList();
   }
 
-  /** Searches from a random port, so that clusters that start together rarely collide. */
+  /** Searches from a random port, so that a stopped cluster's ports are rarely taken. */
   static List<NodeAddress> findFreeAddresses(int nodeCount) {
     int slotCount = (PORT_LIMIT - FIRST_PORT) / NodeAddress.PORT_COUNT;
     int firstSlot = ThreadLocalRandom.current().nextInt(slotCount);
     return selectFreeAddresses(
         IntStream.range(firstSlot, firstSlot + slotCount)
-            .mapToObj(slot -> getAddress(FIRST_PORT, slot % slotCount)),
+            .mapToObj(slot -> getAddress(FIRST_PORT, slot % slotCount))
+            .filter(Ports::tryReserveAddress),
         nodeCount);
   }
 
@@ -55,6 +61,21 @@ final class Ports {
         Stream.concat(followingAddresses, precedingAddresses)
             .filter(address -> usedAddresses.stream().noneMatch(address::overlaps)),
         nodeCount);
+  }
+
+  /**
+   * A node binds its ports seconds after they were found free. Until then, the UDP port with the
+   * same number keeps other processes from choosing them.
+   */
+  private static boolean tryReserveAddress(NodeAddress address) {
+    try {
+      var socket = new DatagramSocket(address.getBindAddress(address.port()));
+      CompletableFuture.delayedExecutor(RESERVATION_SECONDS, TimeUnit.SECONDS)
+          .execute(socket::close);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static List<NodeAddress> selectFreeAddresses(
