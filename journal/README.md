@@ -228,6 +228,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [COMMIT changed the table that replaced its target](bugs/commit-ignores-replaced-table.md)
 - [A common marker won a tie against a real value](bugs/common-marker-wins-tie.md)
 - [`cluster stop` failed after two concurrent starts](bugs/concurrent-cluster-start.md)
+- [Two local clusters that started together chose the same ports](bugs/concurrent-clusters-share-ports.md)
 - [Two concurrent first starts created the cluster twice](bugs/concurrent-first-start.md)
 - [Two concurrent `CREATE INDEX` statements with one name both succeeded](bugs/concurrent-index-names.md)
 - [Concurrent passes aborted each other on memory](bugs/concurrent-jobs-abort.md)

@@ -26,3 +26,18 @@ The same command with `--seed 81207`, on another idle guest of that kind. All ch
 | Write p99 in the merge, ms | 46, 42, 51 | 35, 37, 40 | 0.81 |
 
 So the fixes cost the merge and the nightly pass 6 to 7%, which is outside the range of 0.3.0. These runs do not say which fixes cost it.
+
+## After the speed changes
+
+The same command with `--seed 90417`. All checks passed. **The host was busy:** the guest's CPUs waited for 168 to 406 s in all runs but the last one of `0b4ab80b`, so small differences mean nothing.
+
+| | 0.3.0 (`a7471cfe`) | `0b4ab80b` |
+|---|---|---|
+| First pass, s | 12.25, 6.98, 9.81 | 13.20, 9.58, 6.89 |
+| Index build, s | 9.57, 5.96, 10.70 | 3.54, 4.23, 2.01 |
+| Merge of 30 feeds, s | 3.67, 3.55, 2.41 | 2.28, 2.96, 2.15 |
+| Nightly pass, s | 1.97, 1.56, 1.38 | 1.40, 1.77, 1.29 |
+| The night, s | 5.86, 5.32, 3.99 | 3.89, 4.94, 3.63 |
+| Write p99 in the merge, ms | 72, 120, 42 | 28, 37, 24 |
+
+The write p99 in the merge is still above the 18 ms of `703d3f02`.
